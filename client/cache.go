@@ -39,7 +39,9 @@ type CacheConfig struct {
 	// Endpoints are members or proxies of one cluster, each as host:port or as an http or https URL.
 	Endpoints []string
 	TLS       *tls.Config
-	Keys      Keys
+	// Username and Password identify the cache in place of its certificate.
+	Username, Password string
+	Keys               Keys
 	// Updates receives every change of the cache, and is closed by Close. While a send blocks, the cache stops, and
 	// its backlog stays on the server.
 	Updates chan<- CacheUpdate
@@ -90,6 +92,7 @@ func OpenCache(ctx context.Context, config CacheConfig) (*Cache, error) {
 	follower.linkConfig = upstream.Config{
 		ListEndpoints: func() []url.URL { return endpoints },
 		GetTLSConfig:  func() *tls.Config { return config.TLS },
+		Login:         upstream.Login{User: config.Username, Password: config.Password},
 		IsLeaf:        true,
 		Logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}

@@ -50,6 +50,8 @@ func (t *restoreTracker) findRestoreBoundary(ctx context.Context, revision, show
 			return revision, nil
 		case errors.Is(err, rpctypes.ErrCompacted):
 			return shownRevision, nil // The subscription is about to become current, or to fail in the same way.
+		case errors.Is(err, rpctypes.ErrPermissionDenied):
+			return shownRevision, nil // A user who cannot read all keys sees a backlog only once that has ended.
 		case err != nil:
 			return shownRevision, err
 		case version.Revision <= revision:

@@ -380,7 +380,10 @@ type SubscribeResponse struct {
 	// A revision that a consistent list may wait for, or zero. It is sent only shortly after a new sync_id.
 	ReadRevision int64 `protobuf:"varint,8,opt,name=read_revision,json=readRevision,proto3" json:"read_revision,omitempty"`
 	// If present, the response has no events, and skips every incomplete revision up to its own.
-	Omission      *Omission `protobuf:"bytes,7,opt,name=omission,proto3" json:"omission,omitempty"`
+	Omission *Omission `protobuf:"bytes,7,opt,name=omission,proto3" json:"omission,omitempty"`
+	// Only for a proxy: an encoded revstore.access.State, whenever the users and roles have changed. It is at least as new
+	// as the other fields.
+	Access        []byte `protobuf:"bytes,15,opt,name=access,proto3" json:"access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +470,13 @@ func (x *SubscribeResponse) GetReadRevision() int64 {
 func (x *SubscribeResponse) GetOmission() *Omission {
 	if x != nil {
 		return x.Omission
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetAccess() []byte {
+	if x != nil {
+		return x.Access
 	}
 	return nil
 }
@@ -1127,7 +1137,7 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\x11accepts_omissions\x18\x05 \x01(\bR\x10acceptsOmissions\x12)\n" +
 	"\x10omitted_revision\x18\x06 \x01(\x03R\x0fomittedRevision\x12\x19\n" +
 	"\bprobe_id\x18\a \x01(\x04R\aprobeId\x12#\n" +
-	"\rread_revision\x18\b \x01(\x03R\freadRevision\"\xbc\x02\n" +
+	"\rread_revision\x18\b \x01(\x03R\freadRevision\"\xd4\x02\n" +
 	"\x11SubscribeResponse\x12\x16\n" +
 	"\x06events\x18\x01 \x03(\fR\x06events\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x17\n" +
@@ -1137,7 +1147,8 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\v2\x1e.revstore.delta.v1.ServerStateR\x05state\x12'\n" +
 	"\x0fis_intermediate\x18\x06 \x01(\bR\x0eisIntermediate\x12#\n" +
 	"\rread_revision\x18\b \x01(\x03R\freadRevision\x127\n" +
-	"\bomission\x18\a \x01(\v2\x1b.revstore.delta.v1.OmissionR\bomission\"C\n" +
+	"\bomission\x18\a \x01(\v2\x1b.revstore.delta.v1.OmissionR\bomission\x12\x16\n" +
+	"\x06access\x18\x0f \x01(\fR\x06access\"C\n" +
 	"\bOmission\x127\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x1f.revstore.delta.v1.OmittedRangeR\x06ranges\"]\n" +
 	"\fOmittedRange\x12\x14\n" +

@@ -342,8 +342,11 @@ type Step struct {
 	// applies it like a Compact call whose error is ignored. In the step that ends a load, a value equal to revision states
 	// that the load has copied every event of that revision, at which a watch can then start from cluster version 4 on.
 	CompactRevision int64 `protobuf:"varint,8,opt,name=compact_revision,json=compactRevision,proto3" json:"compact_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If present, the parts of an encoded revstore.access.State that replaces the users and roles. It also applies beside
+	// source, and requires cluster version 5.
+	Access        [][]byte `protobuf:"bytes,9,rep,name=access,proto3" json:"access,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -432,6 +435,13 @@ func (x *Step) GetCompactRevision() int64 {
 	return 0
 }
 
+func (x *Step) GetAccess() [][]byte {
+	if x != nil {
+		return x.Access
+	}
+	return nil
+}
+
 var File_api_migrationpb_migration_proto protoreflect.FileDescriptor
 
 const file_api_migrationpb_migration_proto_rawDesc = "" +
@@ -453,7 +463,7 @@ const file_api_migrationpb_migration_proto_rawDesc = "" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x1f\n" +
 	"\vttl_seconds\x18\x02 \x01(\x03R\n" +
-	"ttlSeconds\"\xcd\x02\n" +
+	"ttlSeconds\"\xe5\x02\n" +
 	"\x04Step\x125\n" +
 	"\x06source\x18\x01 \x01(\v2\x1d.revstore.migration.v1.SourceR\x06source\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12+\n" +
@@ -462,7 +472,8 @@ const file_api_migrationpb_migration_proto_rawDesc = "" +
 	"\x06leases\x18\x05 \x03(\v2\x1c.revstore.migration.v1.LeaseR\x06leases\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x03R\brevision\x122\n" +
 	"\x05phase\x18\a \x01(\x0e2\x1c.revstore.migration.v1.PhaseR\x05phase\x12)\n" +
-	"\x10compact_revision\x18\b \x01(\x03R\x0fcompactRevision*n\n" +
+	"\x10compact_revision\x18\b \x01(\x03R\x0fcompactRevision\x12\x16\n" +
+	"\x06access\x18\t \x03(\fR\x06access*n\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_LOADING\x10\x01\x12\x13\n" +

@@ -18,9 +18,11 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 const (
@@ -38,12 +40,31 @@ func isExemptFromAudit(request any) bool {
 	return restore.GetDryRun() || isAlarm && alarm.Action == pb.AlarmRequest_GET
 }
 
+// needsAudit also selects, while authentication is enabled, the reads of history and the deletions of an operator.
+func (s *service) needsAudit(ctx context.Context, method string) bool {
+	if isAudited := methodPolicies[method].isAudited; isAudited || !s.Backend.GetStore().GetAccess().IsEnabled() {
+		return isAudited
+	}
+	switch method {
+	case pb.KV_DeleteRange_FullMethodName:
+		return status.RequestsAudit(ctx)
+	case historypb.History_ListVersions_FullMethodName:
+		return true
+	case pb.KV_Range_FullMethodName, pb.KV_RangeStream_FullMethodName, pb.KV_Txn_FullMethodName, pb.Watch_Watch_FullMethodName:
+		return status.ReadsHistory(ctx) && !grpcserver.GetStream(ctx).IsFromProxy() // A proxy audits its own clients.
+	case deltapb.Delta_ReadEvents_FullMethodName:
+		return !grpcserver.GetStream(ctx).IsFromProxy()
+	default:
+		return false
+	}
+}
+
 // auditUnary is interceptUnary with an audit line for each administrative call.
 func (i *interceptor) auditUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if !methodPolicies[info.FullMethod].isAudited || isExemptFromAudit(request) {
+	if !i.needsAudit(ctx, info.FullMethod) || isExemptFromAudit(request) {
 		return i.interceptUnary(ctx, request, info, handler)
 	}
-	call := newAuditedCall(ctx)
+	call := i.newAuditedCall(ctx)
 	call.recordRequest(request)
 	response, err := i.interceptUnary(call.ctx, request, info, handler)
 	call.writeLine(i.Logger, info.FullMethod, err)
@@ -52,10 +73,10 @@ func (i *interceptor) auditUnary(ctx context.Context, request any, info *grpc.Un
 
 // auditStream is auditUnary for a stream.
 func (i *interceptor) auditStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if !methodPolicies[info.FullMethod].isAudited {
+	if !i.needsAudit(stream.Context(), info.FullMethod) {
 		return i.interceptStream(server, stream, info, handler)
 	}
-	call := newAuditedCall(stream.Context())
+	call := i.newAuditedCall(stream.Context())
 	err := i.interceptStream(server, auditedStream{stream, call, info.FullMethod}, info, handler)
 	call.writeLine(i.Logger, info.FullMethod, err)
 	return err
@@ -64,9 +85,9 @@ func (i *interceptor) auditStream(server any, stream grpc.ServerStream, info *gr
 // auditedCall collects one audit line.
 type auditedCall struct {
 	// ctx has this call's client in its incoming metadata, which a Forwarder passes on.
-	ctx              context.Context
-	address, subject string
-	forwardedFor     []string
+	ctx                    context.Context
+	address, subject, user string
+	forwardedFor           []string
 
 	// mutex guards the fields below, because the handler of a stream can outlive the call.
 	mutex     sync.Mutex
@@ -75,12 +96,13 @@ type auditedCall struct {
 	firstKeys [][]byte
 }
 
-func newAuditedCall(ctx context.Context) *auditedCall {
+func (s *service) newAuditedCall(ctx context.Context) *auditedCall {
 	client, _ := peer.FromContext(ctx)
 	pairs, _ := metadata.FromIncomingContext(ctx)
 	call := &auditedCall{
 		address: client.Addr.String(), subject: getSubject(grpcserver.GetStream(ctx).GetTLSState()), forwardedFor: pairs.Get(forwardedForKey),
 	}
+	call.user = s.identifyCaller(grpcserver.GetStream(ctx), true).caller.User
 	call.ctx = metadata.NewIncomingContext(ctx, metadata.Join(pairs, describeClient(call.address, call.subject)))
 	return call
 }
@@ -97,7 +119,7 @@ func getSubject(state *tls.ConnectionState) string {
 	return state.VerifiedChains[0][0].Subject.String()
 }
 
-// recordRequest omits values.
+// recordRequest omits values and passwords.
 func (c *auditedCall) recordRequest(request any) {
 	restore, _ := request.(*historypb.RestoreRequest)
 	if restore.GetWrites() != nil {
@@ -115,8 +137,18 @@ func (c *auditedCall) recordRequest(request any) {
 			c.request = fmt.Sprint("source_revision:", request.SourceRevision)
 		}
 	case *migrationpb.Step:
-		if request.Source != nil || request.Phase == migrationpb.Phase_PHASE_COMPLETED {
+		if request.Source != nil || request.Access != nil || request.Phase == migrationpb.Phase_PHASE_COMPLETED {
 			c.request = fmt.Sprint(&migrationpb.Step{Source: request.Source, Epoch: request.Epoch, Revision: request.Revision, Phase: request.Phase})
+		}
+	case *pb.AuthUserAddRequest:
+		c.request = fmt.Sprint(&pb.AuthUserAddRequest{Name: request.Name, Options: request.Options})
+	case *pb.AuthUserChangePasswordRequest:
+		c.request = fmt.Sprint(&pb.AuthUserChangePasswordRequest{Name: request.Name})
+	case *pb.TxnRequest:
+		c.request = fmt.Sprint(listPastRanges(request))
+	case *pb.WatchRequest:
+		if create := request.GetCreateRequest(); create != nil && len(c.request) < maxAuditedRequestBytes {
+			c.request += fmt.Sprintf("{%v}", create)
 		}
 	case proto.Message:
 		c.request = fmt.Sprint(request)
@@ -136,6 +168,9 @@ func (c *auditedCall) writeLine(logger *slog.Logger, method string, err error) {
 	}
 	record := slog.NewRecord(time.Now(), slog.LevelInfo, "audit", 0)
 	record.Add("method", path.Base(method), "subject", c.subject, "address", c.address)
+	if c.user != "" {
+		record.Add("user", c.user)
+	}
 	if c.forwardedFor != nil {
 		record.Add("forwarded_for", c.forwardedFor)
 	}

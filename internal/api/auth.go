@@ -1,43 +1,274 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"encoding/base64"
+	"errors"
+	"runtime"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/crypto/bcrypt"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/auth"
+	"github.com/voskar-cloud/revstore/internal/auth/accesspb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
-// initialAuthRevision is that of an etcd cluster that never had a user or a role.
-const initialAuthRevision = 1
+// processorsPerHasher keeps most processors for other calls during a flood of logins.
+const processorsPerHasher = 4
 
-// authServer implements pb.AuthServer as etcd does while authentication is disabled, except that it stores no users.
+// errNoPasswordUser has etcd's code and text.
+var errNoPasswordUser = grpcstatus.Error(codes.Unknown,
+	"auth: authentication failed, password was given for no password user")
+
+// authServer implements pb.AuthServer.
 type authServer struct {
 	pb.UnimplementedAuthServer
 	*service
+	// hashers lets the clients take turns in computing bcrypt hashes.
+	hashers *admission.FairSemaphore
 }
 
-func (*authServer) Authenticate(context.Context, *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
-	return nil, rpctypes.ErrGRPCAuthNotEnabled
+func newAuthServer(base *service) *authServer {
+	hasherCount := max(1, runtime.GOMAXPROCS(0)/processorsPerHasher)
+	return &authServer{service: base, hashers: admission.NewFairSemaphore(int64(hasherCount))}
 }
 
-func (*authServer) AuthEnable(context.Context, *pb.AuthEnableRequest) (*pb.AuthEnableResponse, error) {
-	return nil, grpcstatus.Error(codes.Unimplemented, "revstore: there are no users and roles; control access with mutual TLS")
+// registerService registers the service, with a handler of Authenticate that can return an encoded response.
+func (s *authServer) registerService(server grpc.ServiceRegistrar) {
+	description := pb.Auth_ServiceDesc
+	replaceHandler(&description, pb.Auth_Authenticate_FullMethodName, s.handleAuthenticate)
+	server.RegisterService(&description, s)
 }
 
-func (s *authServer) AuthDisable(context.Context, *pb.AuthDisableRequest) (*pb.AuthDisableResponse, error) {
-	return &pb.AuthDisableResponse{Header: s.newHeader()}, nil
+func (s *authServer) runHasher(ctx context.Context, hash func() error) error {
+	if err := s.hashers.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.hashers.Release(1)
+	return hash()
 }
 
-func (s *authServer) AuthStatus(context.Context, *pb.AuthStatusRequest) (*pb.AuthStatusResponse, error) {
-	return &pb.AuthStatusResponse{Header: s.newHeader(), AuthRevision: initialAuthRevision}, nil
+// handleAuthenticate also works without a majority. A token for an outdated password is invalid on every server that has
+// applied the new one.
+func (s *authServer) handleAuthenticate(ctx context.Context, request *pb.AuthenticateRequest) (any, error) {
+	if member := s.Backend.GetStatus(); !member.IsServing && s.Forwarder != nil {
+		response, err := s.forwardUnary(ctx, pb.Auth_Authenticate_FullMethodName, request)
+		if grpcstatus.Code(err) != codes.Unavailable {
+			return response, err
+		}
+	}
+	_ = s.waitForCurrentAccess(ctx)
+	access := s.Backend.GetStore().GetAccess()
+	holder := access.FindUser(request.Name)
+	switch {
+	case !access.IsEnabled():
+		return nil, rpctypes.ErrGRPCAuthNotEnabled
+	case holder.GetHasNoPassword():
+		return nil, errNoPasswordUser
+	}
+	err := s.runHasher(ctx, func() error {
+		if bcrypt.CompareHashAndPassword(holder.GetPasswordHash(), []byte(request.Password)) != nil {
+			return rpctypes.ErrGRPCAuthFailed
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.AuthenticateResponse{Header: s.newHeader(), Token: auth.IssueToken(holder, time.Now())}, nil
 }
 
-func (s *authServer) UserList(context.Context, *pb.AuthUserListRequest) (*pb.AuthUserListResponse, error) {
-	return &pb.AuthUserListResponse{Header: s.newHeader()}, nil
+func (s *authServer) hashPassword(ctx context.Context, password string) (hash []byte, err error) {
+	err = s.runHasher(ctx, func() (err error) {
+		hash, err = bcrypt.GenerateFromPassword([]byte(password), s.BcryptCost)
+		return err
+	})
+	if errors.Is(err, bcrypt.ErrPasswordTooLong) {
+		err = grpcstatus.Error(codes.Unknown, err.Error())
+	}
+	return hash, err
 }
 
-func (s *authServer) RoleList(context.Context, *pb.AuthRoleListRequest) (*pb.AuthRoleListResponse, error) {
-	return &pb.AuthRoleListResponse{Header: s.newHeader()}, nil
+func (s *authServer) executeChange(ctx context.Context, change *accesspb.Change) (*pb.ResponseHeader, error) {
+	if store := s.Backend.GetStore(); !store.GetClusterVersion().Has(clusterversion.AccessControl) {
+		// Another member may have applied the version.
+		if err := s.prepareRead(ctx, false); err != nil || !store.GetClusterVersion().Has(clusterversion.AccessControl) {
+			return nil, cmp.Or(err, mvcc.ErrUsersUnavailable)
+		}
+	}
+	change.Entropy = []byte(rand.Text())
+	return executeCommand[pb.ResponseHeader](ctx, s.service, mvcc.EncodeAccessChange(change))
+}
+
+// readAccess is a linearizable read.
+func (s *authServer) readAccess(ctx context.Context) (*auth.State, error) {
+	err := s.prepareRead(ctx, false)
+	return s.Backend.GetStore().GetAccess(), err
+}
+
+func (s *authServer) AuthEnable(ctx context.Context, _ *pb.AuthEnableRequest) (*pb.AuthEnableResponse, error) {
+	header, err := s.executeChange(ctx, &accesspb.Change{Action: accesspb.Change_ENABLE})
+	return &pb.AuthEnableResponse{Header: header}, err
+}
+
+func (s *authServer) AuthDisable(ctx context.Context, _ *pb.AuthDisableRequest) (*pb.AuthDisableResponse, error) {
+	header, err := s.executeChange(ctx, &accesspb.Change{Action: accesspb.Change_DISABLE})
+	if errors.Is(err, mvcc.ErrUsersUnavailable) {
+		header, err = s.newHeader(), nil
+	}
+	return &pb.AuthDisableResponse{Header: header}, err
+}
+
+func (s *authServer) AuthStatus(ctx context.Context, _ *pb.AuthStatusRequest) (*pb.AuthStatusResponse, error) {
+	access, err := s.readAccess(ctx)
+	return &pb.AuthStatusResponse{
+		Header: s.newHeader(), Enabled: access.IsEnabled(), AuthRevision: access.GetMessage().Revision,
+	}, err
+}
+
+func (s *authServer) UserAdd(ctx context.Context, request *pb.AuthUserAddRequest) (_ *pb.AuthUserAddResponse, err error) {
+	change := &accesspb.Change{
+		Action: accesspb.Change_ADD_USER, User: []byte(request.Name), HasNoPassword: request.Options.GetNoPassword(),
+	}
+	if !change.HasNoPassword {
+		if change.PasswordHash, err = s.hashPassword(ctx, request.Password); err != nil {
+			return nil, err
+		}
+	}
+	header, err := s.executeChange(ctx, change)
+	return &pb.AuthUserAddResponse{Header: header}, err
+}
+
+func (s *authServer) UserChangePassword(
+	ctx context.Context, request *pb.AuthUserChangePasswordRequest,
+) (_ *pb.AuthUserChangePasswordResponse, err error) {
+	change := &accesspb.Change{Action: accesspb.Change_CHANGE_PASSWORD, User: []byte(request.Name)}
+	if request.Password != "" {
+		change.PasswordHash, err = s.hashPassword(ctx, request.Password)
+	} else if change.PasswordHash, err = base64.StdEncoding.DecodeString(request.HashedPassword); err != nil {
+		err = errNoPasswordUser
+	}
+	if err != nil {
+		return nil, err
+	}
+	header, err := s.executeChange(ctx, change)
+	return &pb.AuthUserChangePasswordResponse{Header: header}, err
+}
+
+func (s *authServer) UserDelete(
+	ctx context.Context, request *pb.AuthUserDeleteRequest,
+) (*pb.AuthUserDeleteResponse, error) {
+	header, err := s.executeChange(ctx, &accesspb.Change{Action: accesspb.Change_DELETE_USER, User: []byte(request.Name)})
+	return &pb.AuthUserDeleteResponse{Header: header}, err
+}
+
+func (s *authServer) UserGrantRole(
+	ctx context.Context, request *pb.AuthUserGrantRoleRequest,
+) (*pb.AuthUserGrantRoleResponse, error) {
+	header, err := s.executeChange(ctx, &accesspb.Change{
+		Action: accesspb.Change_GRANT_ROLE, User: []byte(request.User), Role: []byte(request.Role),
+	})
+	return &pb.AuthUserGrantRoleResponse{Header: header}, err
+}
+
+func (s *authServer) UserRevokeRole(
+	ctx context.Context, request *pb.AuthUserRevokeRoleRequest,
+) (*pb.AuthUserRevokeRoleResponse, error) {
+	header, err := s.executeChange(ctx, &accesspb.Change{
+		Action: accesspb.Change_REVOKE_ROLE, User: []byte(request.Name), Role: []byte(request.Role),
+	})
+	return &pb.AuthUserRevokeRoleResponse{Header: header}, err
+}
+
+func (s *authServer) UserGet(ctx context.Context, request *pb.AuthUserGetRequest) (*pb.AuthUserGetResponse, error) {
+	access, err := s.readAccess(ctx)
+	found := access.FindUser(request.Name)
+	if err != nil || found == nil {
+		return nil, cmp.Or(err, rpctypes.ErrGRPCUserNotFound)
+	}
+	response := &pb.AuthUserGetResponse{Header: s.newHeader()}
+	for _, role := range found.Roles {
+		response.Roles = append(response.Roles, string(role))
+	}
+	return response, nil
+}
+
+func (s *authServer) UserList(ctx context.Context, _ *pb.AuthUserListRequest) (*pb.AuthUserListResponse, error) {
+	access, err := s.readAccess(ctx)
+	return &pb.AuthUserListResponse{Header: s.newHeader(), Users: listNames(access.GetMessage().Users)}, err
+}
+
+func listNames[Element interface{ GetName() []byte }](elements []Element) (names []string) {
+	for _, element := range elements {
+		names = append(names, string(element.GetName()))
+	}
+	return names
+}
+
+func (s *authServer) RoleAdd(ctx context.Context, request *pb.AuthRoleAddRequest) (*pb.AuthRoleAddResponse, error) {
+	header, err := s.executeChange(ctx, &accesspb.Change{Action: accesspb.Change_ADD_ROLE, Role: []byte(request.Name)})
+	return &pb.AuthRoleAddResponse{Header: header}, err
+}
+
+func (s *authServer) RoleDelete(
+	ctx context.Context, request *pb.AuthRoleDeleteRequest,
+) (*pb.AuthRoleDeleteResponse, error) {
+	header, err := s.executeChange(ctx, &accesspb.Change{Action: accesspb.Change_DELETE_ROLE, Role: []byte(request.Role)})
+	return &pb.AuthRoleDeleteResponse{Header: header}, err
+}
+
+func (s *authServer) RoleGrantPermission(
+	ctx context.Context, request *pb.AuthRoleGrantPermissionRequest,
+) (*pb.AuthRoleGrantPermissionResponse, error) {
+	change := &accesspb.Change{Action: accesspb.Change_GRANT_PERMISSION, Role: []byte(request.Name)}
+	if granted := request.Perm; granted != nil {
+		change.Permission = &accesspb.Permission{Type: int32(granted.PermType), Key: granted.Key, RangeEnd: granted.RangeEnd}
+	}
+	header, err := s.executeChange(ctx, change)
+	return &pb.AuthRoleGrantPermissionResponse{Header: header}, err
+}
+
+func (s *authServer) RoleRevokePermission(
+	ctx context.Context, request *pb.AuthRoleRevokePermissionRequest,
+) (*pb.AuthRoleRevokePermissionResponse, error) {
+	header, err := s.executeChange(ctx, &accesspb.Change{
+		Action: accesspb.Change_REVOKE_PERMISSION, Role: []byte(request.Role),
+		Permission: &accesspb.Permission{Key: request.Key, RangeEnd: request.RangeEnd},
+	})
+	return &pb.AuthRoleRevokePermissionResponse{Header: header}, err
+}
+
+func (s *authServer) RoleGet(ctx context.Context, request *pb.AuthRoleGetRequest) (*pb.AuthRoleGetResponse, error) {
+	access, err := s.readAccess(ctx)
+	found := access.FindRole(request.Role)
+	if err != nil || found == nil {
+		return nil, cmp.Or(err, rpctypes.ErrGRPCRoleNotFound)
+	}
+	response := &pb.AuthRoleGetResponse{Header: s.newHeader()}
+	if request.Role == auth.RootRole {
+		response.Perm = []*authpb.Permission{{PermType: authpb.Permission_READWRITE, RangeEnd: []byte{0}}}
+		return response, nil
+	}
+	for _, granted := range found.Permissions {
+		response.Perm = append(response.Perm, &authpb.Permission{
+			PermType: authpb.Permission_Type(granted.Type), Key: granted.Key, RangeEnd: granted.RangeEnd,
+		})
+	}
+	return response, nil
+}
+
+func (s *authServer) RoleList(ctx context.Context, _ *pb.AuthRoleListRequest) (*pb.AuthRoleListResponse, error) {
+	access, err := s.readAccess(ctx)
+	return &pb.AuthRoleListResponse{Header: s.newHeader(), Roles: listNames(access.GetMessage().Roles)}, err
 }

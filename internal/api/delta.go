@@ -62,6 +62,7 @@ type subscriber struct {
 	*liveStream
 	subscription *watch.Subscription
 	guard        migrationGuard
+	authorizer   subscriptionAuthorizer
 	// selectionBytes is the charge for the current selection.
 	selectionBytes int
 	hasSelection   bool
@@ -90,7 +91,7 @@ func (s *deltaServer) Subscribe(stream deltapb.Delta_SubscribeServer) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	current := &subscriber{deltaServer: s, barrierRequests: make(chan struct{}, 1), confirmedBarriers: make(chan uint64)}
-	current.guard = newMigrationGuard(s.Backend.GetStore())
+	current.guard, current.authorizer.guard = newMigrationGuard(s.Backend.GetStore()), getAccessGuard(ctx)
 	current.liveStream = s.dispatcher.newLiveStream(ctx, current.queueResponse)
 	defer func() {
 		if current.subscription != nil {
@@ -99,7 +100,8 @@ func (s *deltaServer) Subscribe(stream deltapb.Delta_SubscribeServer) error {
 	}()
 	// A barrier's completion needs the subscription, which the first request opens.
 	startBarriers := sync.OnceFunc(func() { go current.runBarriers(ctx) })
-	requests := receiveWatchRequests(ctx, cancel, s.Proxy, s.newSubscribeReceiver(ctx, stream, current.requestBarrier))
+	receive := current.authorizer.wrapReceiver(s.newSubscribeReceiver(ctx, stream, current.requestBarrier))
+	requests := receiveWatchRequests(ctx, cancel, s.Proxy, receive)
 	heartbeats := time.NewTicker(deltapb.HeartbeatInterval)
 	defer heartbeats.Stop()
 
@@ -189,6 +191,9 @@ func (s *subscriber) handleRequest(request subscribeRequest) (err error) {
 	}
 	s.subscription.RecordOmissionFields(request.SubscribeRequest)
 	if request.selection != nil {
+		if err := s.authorizer.setSelection(request.selection.Keys); err != nil {
+			return err
+		}
 		sizeBytes := watch.EstimateWatcherBytes(request.selection.Keys...) + watch.EstimateWatcherBytes(request.selection.HeldKeys...)
 		if !s.connection.ChargeSelection(sizeBytes - s.selectionBytes) {
 			return grpcstatus.Error(codes.Unavailable, watch.ReasonNoMemory) // A proxy then tries another server.
@@ -270,7 +275,7 @@ func (s *subscriber) checkReads() error {
 	if s.connection.IsFromMember() && !s.hasSelection {
 		return nil
 	}
-	return s.guard.checkReads()
+	return cmp.Or(s.guard.checkReads(), s.authorizer.checkSelection())
 }
 
 // closedChannel is always ready.
@@ -322,15 +327,16 @@ func (s *subscriber) queueResponse(batch *grpcserver.Batch) (delay time.Duration
 
 // buildResponse returns what must be sent for the result of a poll, or nil.
 func (s *subscriber) buildResponse(page watch.Page, isHeartbeatDue bool) *deltapb.SubscribeResponse {
-	state := s.takeStateChange()
+	state, access := s.takeStateChange(), s.authorizer.takeAccessChange()
 	isDue := s.completions.CompleteIDs(page) || isHeartbeatDue || len(page.Events) > 0 || page.Omission != nil || state != nil
 	completed := s.completions.Completed
 	readRevision := s.takeReadRevision(page.Revision)
-	if !isDue && readRevision == 0 {
+	if !isDue && readRevision == 0 && access == nil {
 		return nil
 	}
 	return &deltapb.SubscribeResponse{
 		Events: page.Events, Revision: int64(page.Revision), State: state, SyncId: completed.SyncID, BarrierId: completed.BarrierID,
+		Access:   access,
 		Omission: page.Omission, IsIntermediate: page.HasMore || s.Proxy != nil && s.isProxyIntermediate(page.Revision),
 		ReadRevision: int64(readRevision),
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -71,6 +72,7 @@ type txnCall struct {
 	*deltaServer
 	ctx    context.Context
 	stream *grpcserver.Stream
+	guard  *accessGuard
 	// applied has room for all running transactions.
 	applied chan *streamedTxn
 	// results carries an encoded ExecuteTxnsResponse from each transaction that has a goroutine.
@@ -96,7 +98,7 @@ type streamedTxn struct {
 func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error {
 	ctx := stream.Context()
 	call := &txnCall{deltaServer: s, ctx: ctx, applied: make(chan *streamedTxn, min(maxRunningTxnCount, countTxnSlots(s.Memory))), results: make(chan mem.BufferSlice)}
-	call.stream = grpcserver.GetStream(ctx)
+	call.stream, call.guard = grpcserver.GetStream(ctx), getAccessGuard(ctx)
 	call.starterSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
 	call.cancelable.byID = map[uint64]*streamedTxn{}
 	chunks := make(chan []*streamedTxn)
@@ -253,18 +255,24 @@ func (c *txnCall) checkTxn(command []byte) (checked mvcc.CheckedTxn, err error) 
 	if err == nil && !c.Backend.GetStatus().IsServing {
 		err = status.ErrWriteNotSent // A goroutine for each refusal would delay the member that is catching up.
 	}
+	var named auth.Identity
+	if err == nil {
+		command, named, err = mvcc.RemoveHeader(command)
+	}
 	if err == nil {
 		checked, err = mvcc.CheckTxnCommand(command)
 	}
+	granted := c.guard.identifyTxn(named)
 	switch {
 	case err != nil:
 	case !isSingleKeyWrite(checked.Request):
 		err = errNotSingleKeyWrite
 	default:
-		err = c.keys.admitWrite(c.stream, checked.Request)
+		err = c.keys.admitWrite(granted, checked.Request)
 	}
 	if err == nil {
 		err = c.Backend.GetStore().CertifyTxn(&checked)
+		checked.Command = c.Backend.GetStore().AddHeader(checked.Command, granted.caller)
 	}
 	return checked, err
 }

@@ -130,7 +130,9 @@ func isReadRequest(request any) bool {
 	case *pb.AlarmRequest:
 		return request.Action == pb.AlarmRequest_GET
 	case *pb.RangeRequest, *pb.LeaseTimeToLiveRequest, *pb.LeaseLeasesRequest, *pb.MemberListRequest, *pb.StatusRequest, *pb.HashKVRequest,
-		*historypb.ListVersionsRequest, *historypb.ResolveTimeRequest, *historypb.GetRetentionRequest:
+		*historypb.ListVersionsRequest, *historypb.ResolveTimeRequest, *historypb.GetRetentionRequest,
+		*pb.AuthenticateRequest, *pb.AuthStatusRequest, *pb.AuthUserGetRequest, *pb.AuthUserListRequest,
+		*pb.AuthRoleGetRequest, *pb.AuthRoleListRequest:
 		return true
 	default:
 		return false

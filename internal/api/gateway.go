@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 )
 
@@ -50,7 +51,7 @@ func newGateway(
 		}}),
 		runtime.WithErrorHandler(writeGatewayError),
 		runtime.WithMetadata(func(_ context.Context, request *http.Request) metadata.MD {
-			return describeClient(request.RemoteAddr, getSubject(request.TLS))
+			return metadata.Join(describeClient(request.RemoteAddr, getSubject(request.TLS)), nameGatewayCaller(request))
 		}))
 	for _, registerService := range []func(context.Context, *runtime.ServeMux, *grpc.ClientConn) error{
 		gw.RegisterKVHandler, gw.RegisterWatchHandler, gw.RegisterLeaseHandler,
@@ -62,6 +63,14 @@ func newGateway(
 		panic(fmt.Sprint("create the JSON gateway from constant options: ", err))
 	}
 	return base.trackGatewayCalls(mux, jsonBytesPerRequestByte*maxReceiveBytes), connection.Close
+}
+
+// nameGatewayCaller returns the metadata that follows any caller whom the client has named itself.
+func nameGatewayCaller(request *http.Request) metadata.MD {
+	return metadata.Pairs(grpcserver.CallerKey, auth.Credentials{
+		Token:           grpcserver.ParseToken(request.Header.Get("Grpc-Metadata-Token"), request.Header.Get("Authorization")),
+		CertificateName: grpcserver.GetCertificateName(request.TLS),
+	}.Encode())
 }
 
 // gatewayListener lets the calls of its connections name their clients, which then have separate quotas.

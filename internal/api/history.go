@@ -92,6 +92,9 @@ func (s *historyServer) checkRestoreSize(merged, message *historypb.RestoreWrite
 
 func (s *historyServer) executeRestore(ctx context.Context, request *historypb.RestoreRequest) (any, error) {
 	err := s.prepareRead(ctx, false)
+	if err == nil {
+		err = s.checkKeys(ctx, request)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -109,6 +112,9 @@ func (s *historyServer) executeRestore(ctx context.Context, request *historypb.R
 		return planned, err
 	})
 	defer budget.releaseMemory()
+	if err == nil && command != nil {
+		command, err = s.addCaller(ctx, command)
+	}
 	if err == nil && command != nil {
 		response, err = executeAndRelease(ctx, s.Member, command, release)
 	} else {

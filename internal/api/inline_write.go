@@ -46,7 +46,8 @@ func (w *inlineWriter) tryPropose(stream *grpcserver.Stream, method string, requ
 		estimateCost(request) > maxOrdinaryCost || len(listPastRanges(request)) > 0 {
 		return false
 	}
-	if w.keys.admitWrite(stream, request) != nil {
+	granted := w.identifyCaller(stream, true)
+	if w.keys.admitWrite(granted, request) != nil {
 		return false // The ordinary handler reports the error.
 	}
 	write := &inlineWrite{writer: w, stream: stream, method: method, startTime: time.Now()}
@@ -55,7 +56,7 @@ func (w *inlineWriter) tryPropose(stream *grpcserver.Stream, method string, requ
 	if err != nil {
 		return false
 	}
-	w.Member.QueueProposal(stream, command, write.handleResult)
+	w.Member.QueueProposal(stream, w.Backend.GetStore().AddHeader(command, granted.caller), write.handleResult)
 	w.Member.FlushProposals()
 	return true
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
@@ -31,8 +32,9 @@ const (
 
 var errNotServing = grpcstatus.Error(codes.Unavailable, "revstore: member is catching up with the cluster")
 
-// interceptor is the pipeline of every call: identify, authorize, admit and route, as methodPolicies directs. It then
-// sets response headers, maps errors and records metrics.
+// interceptor is the pipeline of every call: admit, identify, authorize and route, as methodPolicies directs. It then
+// sets response headers, maps errors and records metrics. A member that forwards a call leaves its authorization to the
+// receiver.
 type interceptor struct {
 	*service
 	intake             *intakeLimiter
@@ -58,13 +60,9 @@ func (i *interceptor) interceptUnary(
 	ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
 ) (response any, err error) {
 	start := time.Now()
-	err = i.authorizeCall(grpcserver.GetStream(ctx), info.FullMethod, request)
-	if err != nil {
-		return i.finishUnary(info.FullMethod, start, nil, err)
-	}
 	err = i.admitCall(ctx, info.FullMethod)
 	if err == nil {
-		response, err = i.superviseUnary(ctx, info.FullMethod, request, handler)
+		response, err = i.authorizeUnary(ctx, info.FullMethod, request, handler)
 	}
 	if i.isForwardable(info.FullMethod, err) {
 		response, err = i.forwardRefusedUnary(ctx, info.FullMethod, request, err)
@@ -100,16 +98,16 @@ func (i *interceptor) interceptStream(
 	server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler,
 ) error {
 	i.metrics.recordStreamStart(info.FullMethod)
-	err := i.authorizeCall(grpcserver.GetStream(stream.Context()), info.FullMethod, nil)
-	if err != nil {
-		i.metrics.recordCall(info.FullMethod, err, 0)
-		return err
+	guarded := i.newAuthorizedStream(stream, info.FullMethod)
+	err := i.admitCall(stream.Context(), info.FullMethod)
+	if err == nil {
+		err = i.confirmDenial(stream.Context(), info.FullMethod, guarded.guard.checkStream)
 	}
-	err = i.admitCall(stream.Context(), info.FullMethod)
 	if info.FullMethod == deltapb.Delta_Subscribe_FullMethodName && i.isRenewalHeartbeat(stream.Context()) &&
 		(errors.Is(err, errNotServing) || err == nil && i.Backend.GetStatus().LeaderID == 0) {
 		err = keepRefusal(errNotServing, i.forwardRefusedStream(stream, info))
 	} else if err == nil {
+		stream = guarded
 		if methodPolicies[info.FullMethod].isWatch {
 			handover := newWatchHandover(stream)
 			defer handover.requestHandover()
@@ -135,6 +133,9 @@ func (i *interceptor) interceptStream(
 func (i *interceptor) admitCall(ctx context.Context, method string) error {
 	if i.isRefusedByMigration(ctx, method) {
 		return mvcc.ErrMigrating
+	}
+	if i.Backend.GetStore().GetAccess() == auth.Withheld && methodPolicies[method].access != PublicAccess {
+		return auth.ErrUntrustedProxy
 	}
 	member := i.Backend.GetStatus()
 	if member.IsStalled && method == historypb.History_RestoreStream_FullMethodName {
@@ -175,7 +176,14 @@ func (i *interceptor) superviseStream(ctx context.Context, method string, isLoca
 	}
 	needsLeader, lastLeaderTime := requiresLeader(ctx), time.Now()
 	return i.waitForStream(done, func(now time.Time) error {
-		switch member := i.Backend.GetStatus(); {
+		member := i.Backend.GetStatus()
+		// A member that is catching up has outdated permissions, and has no guard for the streams that it forwards.
+		if guard, isGuarded := ctx.Value(accessGuardKey{}).(*accessGuard); isGuarded && member.IsServing {
+			if err := guard.pollAccess(); err != nil {
+				return err
+			}
+		}
+		switch {
 		case methodPolicies[method].lifetime == endsAtShutdown:
 		case !member.IsServing && methodPolicies[method].onLag.needsService(ctx) && (method != pb.Lease_LeaseKeepAlive_FullMethodName || !i.hasFallbackRenewer(ctx)):
 			return errNotServing

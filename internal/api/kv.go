@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -97,6 +96,9 @@ func (s *kvServer) executeTxn(ctx context.Context, request *pb.TxnRequest, budge
 		return nil, err
 	}
 	command, err := s.Backend.GetStore().EncodeWriteTxn(request)
+	if err == nil {
+		command, err = s.addCaller(ctx, command)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -104,12 +106,11 @@ func (s *kvServer) executeTxn(ctx context.Context, request *pb.TxnRequest, budge
 }
 
 // admitWrite is the pipeline of a transaction that gets no goroutine, and so passes no interceptor. It does not block.
-func (s *kvServer) admitWrite(stream *grpcserver.Stream, request *pb.TxnRequest) error {
-	err := s.authorizeCall(stream, pb.KV_Txn_FullMethodName, request)
-	if err == nil && s.exceedsTxnLimits(request) {
+func (s *kvServer) admitWrite(granted grant, request *pb.TxnRequest) error {
+	if s.exceedsTxnLimits(request) {
 		return rpctypes.ErrGRPCTooManyOps
 	}
-	return err
+	return s.checkRequest(granted, KeyAccess, request)
 }
 
 func (s *kvServer) exceedsTxnLimits(request *pb.TxnRequest) bool {

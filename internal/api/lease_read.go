@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -29,7 +30,12 @@ func (s *leaseServer) handleTimeToLive(ctx context.Context, request *pb.LeaseTim
 		if !request.Keys {
 			return store.GetLease(request), nil
 		}
-		return buildLeaseResponse(budget, store.CountLeaseKeys(kv.LeaseID(request.ID)), func() proto.Message { return store.GetLease(request) })
+		var lease *pb.LeaseTimeToLiveResponse
+		_, err := buildLeaseResponse(budget, store.CountLeaseKeys(kv.LeaseID(request.ID)), func() proto.Message {
+			lease = store.GetLease(request)
+			return lease
+		})
+		return lease, cmp.Or(err, s.checkKeys(ctx, lease)) // Keys can have been attached since the first check.
 	})
 }
 

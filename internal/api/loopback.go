@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
 )
 
 // loopback lets a server call itself through its whole pipeline.
@@ -33,7 +35,7 @@ func newLoopback(maxResponseBytes int) loopback {
 
 // newLoopbackContext returns the context for calls on behalf of the incoming call of ctx.
 func newLoopbackContext(ctx context.Context) context.Context {
-	pairs := metadata.MD{}
+	pairs := metadata.MD{grpcserver.CallerKey: grpcserver.GetStream(ctx).EncodeCredentials()}
 	if requiresLeader(ctx) {
 		pairs.Set(rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)
 	}

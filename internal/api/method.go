@@ -17,10 +17,11 @@ type Access uint8
 
 // The classes of Access. The zero value is invalid.
 const (
-	PublicAccess Access = iota + 1 // No identity.
-	UserAccess                     // Any identity.
-	KeyAccess                      // A permission for the keys of the request.
-	RootAccess                     // An administrator.
+	PublicAccess   Access = iota + 1 // No identity.
+	UserAccess                       // Any identity.
+	KeyAccess                        // A permission for the keys of the request.
+	RootAccess                       // The root role. See isOpenToCaller for the exceptions.
+	DeferredAccess                   // The handler checks each of its watchers, transactions or calls.
 )
 
 // lagRoute is the route of a call on a member that is not serving.
@@ -75,7 +76,10 @@ type methodPolicy struct {
 }
 
 // compositePolicy is for a method that consists of calls to its own server, each of which passes the pipeline.
-var compositePolicy = methodPolicy{access: KeyAccess, onLag: serveOnLag, onProxy: handleLocally, mayBlock: true}
+var compositePolicy = methodPolicy{access: DeferredAccess, onLag: serveOnLag, onProxy: handleLocally, mayBlock: true}
+
+// accessChangePolicy is for a change of users or roles. During a migration, they are a copy of those of etcd.
+var accessChangePolicy = methodPolicy{access: RootAccess, isAudited: true, onMigration: refuseCall}
 
 // methodPolicies has a row for each full method name. It is never modified.
 var methodPolicies = map[string]methodPolicy{
@@ -97,7 +101,7 @@ var methodPolicies = map[string]methodPolicy{
 	pb.KV_Compact_FullMethodName: {access: RootAccess, isWrite: true, onMigration: sendToEtcd},
 
 	pb.Watch_Watch_FullMethodName: {
-		access: KeyAccess, onMigration: sendToEtcd, onProxy: handleLocally, isWatch: true,
+		access: DeferredAccess, onMigration: sendToEtcd, onProxy: handleLocally, isWatch: true,
 	},
 
 	pb.Lease_LeaseGrant_FullMethodName:      {access: UserAccess, onMigration: sendToEtcd},
@@ -125,23 +129,23 @@ var methodPolicies = map[string]methodPolicy{
 	pb.Maintenance_MoveLeader_FullMethodName: {access: RootAccess},
 	pb.Maintenance_Downgrade_FullMethodName:  {access: RootAccess},
 
-	pb.Auth_Authenticate_FullMethodName:         {access: PublicAccess},
+	pb.Auth_Authenticate_FullMethodName:         {access: PublicAccess, onLag: serveOnLag},
 	pb.Auth_AuthStatus_FullMethodName:           {access: PublicAccess},
-	pb.Auth_UserGet_FullMethodName:              {access: UserAccess},
-	pb.Auth_RoleGet_FullMethodName:              {access: UserAccess},
-	pb.Auth_AuthEnable_FullMethodName:           {access: RootAccess},
-	pb.Auth_AuthDisable_FullMethodName:          {access: RootAccess},
-	pb.Auth_UserAdd_FullMethodName:              {access: RootAccess},
+	pb.Auth_UserGet_FullMethodName:              {access: RootAccess},
+	pb.Auth_RoleGet_FullMethodName:              {access: RootAccess},
+	pb.Auth_AuthEnable_FullMethodName:           accessChangePolicy,
+	pb.Auth_AuthDisable_FullMethodName:          accessChangePolicy,
+	pb.Auth_UserAdd_FullMethodName:              accessChangePolicy,
 	pb.Auth_UserList_FullMethodName:             {access: RootAccess},
-	pb.Auth_UserDelete_FullMethodName:           {access: RootAccess},
-	pb.Auth_UserChangePassword_FullMethodName:   {access: RootAccess},
-	pb.Auth_UserGrantRole_FullMethodName:        {access: RootAccess},
-	pb.Auth_UserRevokeRole_FullMethodName:       {access: RootAccess},
-	pb.Auth_RoleAdd_FullMethodName:              {access: RootAccess},
+	pb.Auth_UserDelete_FullMethodName:           accessChangePolicy,
+	pb.Auth_UserChangePassword_FullMethodName:   accessChangePolicy,
+	pb.Auth_UserGrantRole_FullMethodName:        accessChangePolicy,
+	pb.Auth_UserRevokeRole_FullMethodName:       accessChangePolicy,
+	pb.Auth_RoleAdd_FullMethodName:              accessChangePolicy,
 	pb.Auth_RoleList_FullMethodName:             {access: RootAccess},
-	pb.Auth_RoleDelete_FullMethodName:           {access: RootAccess},
-	pb.Auth_RoleGrantPermission_FullMethodName:  {access: RootAccess},
-	pb.Auth_RoleRevokePermission_FullMethodName: {access: RootAccess},
+	pb.Auth_RoleDelete_FullMethodName:           accessChangePolicy,
+	pb.Auth_RoleGrantPermission_FullMethodName:  accessChangePolicy,
+	pb.Auth_RoleRevokePermission_FullMethodName: accessChangePolicy,
 
 	lockpb.Lock_Lock_FullMethodName:         compositePolicy,
 	lockpb.Lock_Unlock_FullMethodName:       compositePolicy,
@@ -163,20 +167,20 @@ var methodPolicies = map[string]methodPolicy{
 		access: RootAccess, isAudited: true, onLag: serveOnLag, onProxy: refuseOnProxy,
 	},
 	historypb.History_WatchBatches_FullMethodName: {
-		access: KeyAccess, onMigration: refuseCall, onProxy: handleLocally, isWatch: true,
+		access: DeferredAccess, onMigration: refuseCall, onProxy: handleLocally, isWatch: true,
 	},
 
 	deltapb.Delta_Subscribe_FullMethodName: {
-		access: KeyAccess, onMigration: refuseCall, onProxy: handleLocally, onLag: refuseOnLag,
+		access: DeferredAccess, onMigration: refuseCall, onProxy: handleLocally, onLag: refuseOnLag,
 	},
 	deltapb.Delta_ReadEvents_FullMethodName: {
 		access: KeyAccess, onMigration: refuseCall, onProxy: handleLocally, onLag: refuseOnLag,
 	},
 	deltapb.Delta_ExecuteTxns_FullMethodName: {
-		access: KeyAccess, onMigration: refuseCall, onProxy: handleLocally, onLag: refuseOnLag, lifetime: endsByItself,
+		access: DeferredAccess, onMigration: refuseCall, onProxy: handleLocally, onLag: refuseOnLag, lifetime: endsByItself,
 	},
 
-	migrationpb.Migration_GetState_FullMethodName:  {access: RootAccess},
+	migrationpb.Migration_GetState_FullMethodName:  {access: UserAccess},
 	migrationpb.Migration_ApplyStep_FullMethodName: {access: RootAccess, isAudited: true, lifetime: endsByItself},
 
 	versionpb.ClusterVersion_GetState_FullMethodName: {access: UserAccess},
@@ -191,6 +195,15 @@ var methodPolicies = map[string]methodPolicy{
 	grpc_health_v1.Health_Watch_FullMethodName: {
 		access: PublicAccess, onLag: serveOnLag, onProxy: handleLocally,
 	},
+}
+
+// ListMethodAccess returns the access class of each full method name.
+func ListMethodAccess() map[string]Access {
+	classes := map[string]Access{}
+	for method, policy := range methodPolicies {
+		classes[method] = policy.access
+	}
+	return classes
 }
 
 // requirePolicies panics unless each of methods has a row with an access class.

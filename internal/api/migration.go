@@ -68,7 +68,7 @@ func (s *migrationServer) ApplyStep(stream migrationpb.Migration_ApplyStepServer
 		if err := s.checkSourceEndpoints(stream.Context(), step.Source); err != nil {
 			return nil, err
 		}
-		return s.executeCommand(stream.Context(), mvcc.EncodeMigrationStep(step))
+		return executeCommand[migrationpb.State](stream.Context(), s.service, mvcc.EncodeMigrationStep(step))
 	})
 }
 
@@ -185,6 +185,9 @@ func (s *service) waitForCutover(ctx context.Context) {
 func (s *service) serveUnary(ctx context.Context, method string, request any, handler grpc.UnaryHandler) (any, error) {
 	for waited := time.Duration(0); s.isServedByEtcd(ctx, method); waited += fencedRetryInterval {
 		err := s.confirmMigration(ctx)
+		if err == nil {
+			err = s.authorizeOnEtcd(ctx, s.identifyCaller(grpcserver.GetStream(ctx), false), request)
+		}
 		switch {
 		case errors.Is(err, errCutOver):
 			continue

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -32,7 +33,12 @@ func (c *renewalCall) forwardRenewalBatch(renewals []*renewal) {
 	}
 	renewals = slices.DeleteFunc(renewals, func(r *renewal) bool {
 		refusal := cmp.Or(r.Err(), err)
-		if refusal != nil {
+		if refusal == nil {
+			refusal = c.authorizeOnEtcd(ctx, newGrant(c.Backend.GetStore().GetAccess(), r.caller, nil), r.request)
+		}
+		if auth.IsDenial(refusal) {
+			r.finishAttempt(newDeniedRenewal(r.request, refusal), nil)
+		} else if refusal != nil {
 			r.finishAttempt(nil, refusal)
 		}
 		return refusal != nil

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
@@ -54,6 +55,8 @@ func (s *service) routeUnary(ctx context.Context, method string, request any, ha
 		response, err := handler(ctx, request)
 		// A member with a full disk refuses the commands of ExecuteTxns, but forwards a unary call to another member.
 		isRefused := errors.Is(err, status.ErrWriteNotSent) && time.Since(startTime) < maxRefusalDuration
+		// A member that has denied a transaction of ExecuteTxns has not waited for current permissions.
+		isRefused = isRefused || auth.IsDenial(err)
 		// The second error rejects a delta against a wrong base. Nothing was written.
 		if !isRefused && !errors.Is(err, status.ErrNotHeld) && !errors.Is(err, rpctypes.ErrGRPCCorrupt) {
 			return response, err

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -53,6 +54,7 @@ type renewalCall struct {
 	*service
 	stream pb.Lease_LeaseKeepAliveServer
 	ctx    context.Context
+	guard  *accessGuard
 	// maxAttemptCount is 2 if the call can use FallbackRenewer, and otherwise 1.
 	maxAttemptCount int
 	// isRepetition is true on a proxy whose caller is a FallbackRenewer. The attempts then have the opposite order, and
@@ -69,6 +71,7 @@ type renewalCall struct {
 type renewal struct {
 	call      *renewalCall
 	request   *pb.LeaseKeepAliveRequest
+	caller    auth.Identity
 	startTime time.Time
 	// attemptCount belongs to the call's handler.
 	attemptCount int
@@ -152,6 +155,7 @@ func (s *leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 
 func (s *service) serveRenewals(stream pb.Lease_LeaseKeepAliveServer) error {
 	call := &renewalCall{service: s, stream: stream, ctx: stream.Context(), maxAttemptCount: 1, wake: make(chan struct{}, 1)}
+	call.guard = s.newAccessGuard(call.ctx, pb.Lease_LeaseKeepAlive_FullMethodName)
 	if s.hasFallbackRenewer(call.ctx) {
 		call.maxAttemptCount++
 		call.isRepetition = s.Proxy != nil && len(metadata.ValueFromIncomingContext(call.ctx, grpcserver.RepeatedRenewalKey)) > 0
@@ -212,6 +216,8 @@ func (c *renewalCall) startRenewal(request *pb.LeaseKeepAliveRequest) {
 	started := &renewal{call: c, request: request, startTime: time.Now(), attemptCount: 1, isCounted: true}
 	c.pending = append(c.pending, started)
 	c.unansweredRenewalCount.Add(1)
+	granted := c.identifyRenewal(request)
+	started.caller = granted.caller
 	switch {
 	case c.isRepetition:
 		c.FallbackRenewer.RenewLease(started, request, started.finishAttempt)
@@ -219,6 +225,8 @@ func (c *renewalCall) startRenewal(request *pb.LeaseKeepAliveRequest) {
 		c.Renewer.RenewLease(started, request, started.finishAttempt)
 	case !c.Backend.GetStatus().IsServing:
 		started.finishAttempt(nil, errNotServing)
+	case granted.err != nil:
+		started.finishAttempt(newDeniedRenewal(request, granted.err), nil)
 	case c.Backend.GetStore().IsMigrating():
 		c.etcdQueue.addRenewal(started, c.forwardRenewalBatch)
 	default:
@@ -230,9 +238,13 @@ func (c *renewalCall) startRenewal(request *pb.LeaseKeepAliveRequest) {
 // proposeRenewals blocks while consensus waits for its disk.
 func (c *renewalCall) proposeRenewals(renewals []*renewal) {
 	for _, r := range renewals {
-		c.Member.QueueProposal(r, mvcc.EncodeLeaseRenew(r.request), func(result mvcc.Result, err error) {
+		command := mvcc.EncodeLeaseRenew(&pb.LeaseKeepAliveRequest{ID: r.request.ID})
+		c.Member.QueueProposal(r, c.Backend.GetStore().AddHeader(command, r.caller), func(result mvcc.Result, err error) {
 			unpacked, err := unpackResult(result, err)
 			response, _ := unpacked.(*pb.LeaseKeepAliveResponse)
+			if auth.IsDenial(err) {
+				response, err = newDeniedRenewal(r.request, err), nil
+			}
 			if err == nil {
 				c.leaderProbe.recordRoundTrip(time.Since(r.startTime))
 			}
@@ -310,6 +322,10 @@ func (c *renewalCall) sendResponses() error {
 			return err
 		}
 		c.pending[0], c.pending = nil, c.pending[1:]
+		denial := decodeRenewalDenial(response)
+		if denial != nil && (!c.isShared() || errors.Is(denial, auth.ErrUntrustedProxy)) {
+			return denial
+		}
 		c.fillHeader(response.Header)
 		err := c.stream.Send(response)
 		if err != nil {

@@ -30,6 +30,8 @@ const (
 	DefaultMaxRequestBytes        = 1536 << 10
 	DefaultMaxTxnOps              = 128
 	DefaultProgressNotifyInterval = 10 * time.Minute
+	DefaultBcryptCost             = 10
+	DefaultTokenTTL               = 5 * time.Minute
 	defaultRequestTimeout         = 7 * time.Second
 	defaultNoLeaderTimeout        = 3 * time.Second
 )
@@ -53,6 +55,10 @@ type Tuning struct {
 	// SlowCallDuration is the duration above which a unary call is logged.
 	SlowCallDuration   time.Duration
 	OmitsCallDurations bool
+	// BcryptCost applies to new passwords.
+	BcryptCost int
+	// TokenTTL is how long a token stays valid on a server that does not see it.
+	TokenTTL time.Duration
 }
 
 // Config configures a Server. It requires Backend, and either Member or Proxy.
@@ -61,8 +67,6 @@ type Config struct {
 	Backend Backend
 	Member  Member
 	Proxy   Proxy
-	// Authorizer, if set, can deny calls.
-	Authorizer Authorizer
 	// Etcd receives a member's calls during a migration.
 	Etcd EtcdForwarder
 	// IsReopened reports that an earlier server of this process may have returned revisions of etcd.
@@ -95,6 +99,7 @@ func (c Config) applyDefaults() Config {
 	c.MaxRequestBytes = cmp.Or(c.MaxRequestBytes, DefaultMaxRequestBytes)
 	c.MaxTxnOps = cmp.Or(c.MaxTxnOps, DefaultMaxTxnOps)
 	c.ProgressNotifyInterval = max(cmp.Or(c.ProgressNotifyInterval, DefaultProgressNotifyInterval), minProgressNotifyInterval)
+	c.BcryptCost, c.TokenTTL = cmp.Or(c.BcryptCost, DefaultBcryptCost), cmp.Or(c.TokenTTL, DefaultTokenTTL)
 	c.StallTimeout = cmp.Or(c.StallTimeout, defaultStallTimeout)
 	c.RequestTimeout = cmp.Or(c.RequestTimeout, defaultRequestTimeout)
 	c.NoLeaderTimeout = cmp.Or(c.NoLeaderTimeout, defaultNoLeaderTimeout)
@@ -153,7 +158,7 @@ func NewServer(config Config) *Server {
 	pb.RegisterWatchServer(server, watches)
 	(&leaseServer{service: base}).registerService(server)
 	pb.RegisterClusterServer(server, &clusterServer{service: base})
-	pb.RegisterAuthServer(server, &authServer{service: base})
+	newAuthServer(base).registerService(server)
 	pb.RegisterMaintenanceServer(server, &maintenanceServer{service: base, backups: make(chan struct{}, maxBackupCount)})
 	newHistoryServer(base, watches).registerService(server)
 	migrationpb.RegisterMigrationServer(server, &migrationServer{service: base})

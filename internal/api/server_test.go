@@ -52,7 +52,7 @@ func TestRequestsPastLimitsAreRefused(t *testing.T) {
 		_, err = pb.NewClusterClient(s.connection).MemberAdd(s.ctx, &pb.MemberAddRequest{PeerURLs: []string{peerURL}})
 		require.ErrorIs(t, err, rpctypes.ErrGRPCMemberBadURLs)
 	}
-	_, err = s.client.RoleAdd(s.ctx, "role")
+	_, err = s.client.Downgrade(s.ctx, clientv3.DowngradeCancel, "")
 	require.Equal(t, codes.Unimplemented, grpcstatus.Code(err))
 }
 

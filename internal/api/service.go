@@ -35,6 +35,7 @@ type service struct {
 	// excessWatchCount counts the attempts to watch beyond unconditionalStreamCount.
 	excessWatchCount atomic.Int64
 	etcdRevisions    etcdRevisions
+	tokens           tokenCache
 }
 
 func newService(config Config) *service {
@@ -42,7 +43,7 @@ func newService(config Config) *service {
 	return &service{
 		Config: config, reads: newReadLimiter(config, stalls), stalls: stalls, expensiveWrites: newCostLimiter(config),
 		requestMemory: newMemoryPool(config, "requests", membudget.Requests, 1), mergedRequests: admission.NewFairSemaphore(1),
-		txnSlots: newTxnSlots(config.Memory),
+		txnSlots: newTxnSlots(config.Memory), tokens: tokenCache{ttl: config.TokenTTL},
 	}
 }
 
@@ -77,8 +78,12 @@ func unpackResult(result mvcc.Result, err error) (response any, _ error) {
 	return result.Response, result.Err
 }
 
-// executeCommand is service.executeCommand for a command whose response has type *Response.
+// executeCommand is service.executeCommand for a command of the caller of ctx, whose response has type *Response.
 func executeCommand[Response any](ctx context.Context, s *service, command []byte) (*Response, error) {
+	command, err := s.addCaller(ctx, command)
+	if err != nil {
+		return nil, err
+	}
 	result, err := s.executeCommand(ctx, command)
 	response, _ := result.(*Response)
 	return response, err

@@ -93,10 +93,11 @@ func (s *watchServer) WatchBatches(stream historypb.History_WatchBatchesServer) 
 type watchCall struct {
 	*watchServer
 	*liveStream
-	protocol watchProtocol
-	stream   *watch.Stream
-	guard    migrationGuard
-	progress progressWindow
+	protocol   watchProtocol
+	stream     *watch.Stream
+	guard      migrationGuard
+	progress   progressWindow
+	authorizer *watchAuthorizer
 	// unsent and pollError are what remains of the last Poll.
 	unsent    []wire.WatchResponse
 	pollError error
@@ -109,10 +110,14 @@ func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchPr
 	handover := registerHandover(ctx)
 	defer close(handover.completed)
 	protocol.receiveRequest = s.addStartBarrier(ctx, protocol.receiveRequest)
+	authorizer := &watchAuthorizer{guard: getAccessGuard(ctx)}
+	protocol.receiveRequest = authorizer.wrapReceiver(protocol.receiveRequest)
 	requests := receiveWatchRequests(ctx, cancel, s.config.Proxy, protocol.receiveWatchRequest)
 
 	call := &watchCall{watchServer: s, protocol: protocol, guard: newMigrationGuard(s.config.Backend.GetStore())}
 	call.liveStream = s.dispatcher.newLiveStream(ctx, call.queueResponses)
+	call.authorizer = authorizer
+	authorizer.guard.wake.Store(new(call.wakeHandler))
 	// Compressing a block would delay the other streams of a worker.
 	usesBlocks := protocol.options.UsesBlocks
 	if !usesBlocks {
@@ -146,7 +151,7 @@ func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchPr
 		call.mutex.Lock()
 		err := cmp.Or(context.Cause(ctx), call.sendUnsent())
 		if received.release != nil {
-			call.stream.HandleRequest(received.request)
+			authorizer.handleRequest(call.stream, received.request)
 			received.release()
 		}
 		if received.request.GetProgressRequest() != nil {
@@ -204,7 +209,7 @@ func (c *watchCall) pollStream() (hasMore bool) {
 	}
 	c.unsent, hasMore, c.pollError = c.stream.Poll()
 	c.addProgress()
-	if err := c.guard.checkReads(); err != nil {
+	if err := cmp.Or(c.guard.checkReads(), c.authorizer.checkWatchers(c.stream)); err != nil {
 		c.unsent, c.pollError = nil, err
 	}
 	return hasMore
@@ -285,7 +290,7 @@ func (c *watchCall) sendParts(response *wire.WatchResponse) error {
 
 // reportReadError logs an error from storage, and returns the status that ends the stream.
 func (c *watchCall) reportReadError(err error) error {
-	if errors.Is(err, mvcc.ErrMigrating) {
+	if errors.Is(err, mvcc.ErrMigrating) || errors.Is(err, errAccessChanged) {
 		return err
 	}
 	// A read that waited for its turn can outlast the stream, and find storage closed by the shutdown.

@@ -52,6 +52,8 @@ const (
 	CommandHeader = Feature(V5)
 	// ReadNotices adds a kind of gossip, which an earlier release would log as a malformed report.
 	ReadNotices = Feature(V5)
+	// AccessControl adds users, roles and the checks of their permissions.
+	AccessControl = Feature(V5)
 	// StrictFields makes an unknown field of a command stop the member.
 	StrictFields = Feature(V5)
 	// StopRecord verifies a log on Btrfs after a clean stop. An earlier release would run without removing the record.

@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/internal/auth/accesspb"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
@@ -26,14 +27,20 @@ const transactionBytes = 8 << 20
 // bucketNames lists all buckets of etcd. Its tools expect even the empty ones.
 var bucketNames = []string{"key", "meta", "lease", "alarm", "cluster", "members", "members_removed", "auth", "authUsers", "authRoles"}
 
-// Export writes the live keys of reader, and leases with the given TTLs in seconds, as an etcd snapshot to the new file
-// at path. revision, which must exceed that of reader, becomes etcd's current and compacted revision.
-func Export(ctx context.Context, path string, reader storage.Reader, leaseTTLs map[kv.LeaseID]int64, revision kv.Revision) error {
+// Export writes the live keys of reader, leases with the given TTLs in seconds, and access as an etcd snapshot to the new
+// file at path. revision, which must exceed that of reader, becomes etcd's current and compacted revision.
+func Export(
+	ctx context.Context, path string, reader storage.Reader, leaseTTLs map[kv.LeaseID]int64, access *accesspb.State,
+	revision kv.Revision,
+) error {
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{NoSync: true, NoGrowSync: true})
 	if err != nil {
 		return err
 	}
 	err = database.Update(func(transaction *bbolt.Tx) error { return writeMetadata(transaction, leaseTTLs, revision) })
+	if err == nil {
+		err = database.Update(func(transaction *bbolt.Tx) error { return writeAccess(transaction, access) })
+	}
 	if err == nil {
 		err = writeKeys(ctx, database, reader)
 	}

@@ -31,9 +31,6 @@ var (
 	ErrMissingChecksum = errors.New("the file has no checksum at its end")
 	// ErrDamaged reports a snapshot that fails its checksum or has an invalid structure.
 	ErrDamaged = errors.New("the file is damaged")
-	// ErrAuthEnabled reports an etcd that restricts its clients in a way that the copy would not.
-	ErrAuthEnabled = errors.New("etcd has authentication enabled, but its users and roles are not copied, " +
-		"so every client that can connect would have full access")
 )
 
 // verifyFile returns the SHA-256 of the database.

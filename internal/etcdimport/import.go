@@ -1,7 +1,6 @@
 package etcdimport
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/internal/auth/accesspb"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
@@ -28,8 +28,6 @@ const (
 type Options struct {
 	// AllowMissingChecksum accepts a database that was copied from etcd's data directory.
 	AllowMissingChecksum bool
-	// DiscardAuth accepts a database of an etcd that checked users and roles, which are not imported.
-	DiscardAuth bool
 	// ReportProgress, if not nil, is called repeatedly while keys are written.
 	ReportProgress func(importedCount, keyCount int)
 }
@@ -45,6 +43,8 @@ type Result struct {
 	DetachedKeyCount int
 	// VoterCount is the number of etcd's voting members.
 	VoterCount int
+	// Access is nil if etcd has neither users nor roles.
+	Access *accesspb.State
 	// Checksum is the SHA-256 of the database.
 	Checksum []byte
 }
@@ -92,9 +92,12 @@ func (i *importer) readBuckets(ctx context.Context, transaction *bbolt.Tx, use f
 	if keys == nil || meta == nil {
 		return ErrNotSnapshot
 	}
-	auth := transaction.Bucket([]byte("auth"))
-	if !i.DiscardAuth && auth != nil && bytes.Equal(auth.Get([]byte("authEnabled")), []byte{1}) {
-		return ErrAuthEnabled
+	access, err := readAccess(transaction)
+	if err != nil {
+		return err
+	}
+	if access.IsEnabled || len(access.Users)+len(access.Roles) > 0 {
+		i.result.Access = access
 	}
 	// Compaction can remove the record of the newest revision, if that was a deletion.
 	lastRecordKey, _ := keys.Cursor().Last()

@@ -79,11 +79,10 @@ func TestImportKeepsLiveVersions(t *testing.T) {
 	checksum := sha256.Sum256(database)
 	for _, content := range [][]byte{appendChecksum(database), database} {
 		options := etcdimport.Options{AllowMissingChecksum: len(content) == len(database)}
-		_, _, err := importContent(t, content, options)
-		require.ErrorIs(t, err, etcdimport.ErrAuthEnabled)
-		options.DiscardAuth = true
 		view, result, err := importContent(t, content, options)
 		require.NoError(t, err)
+		require.True(t, result.Access.IsEnabled)
+		result.Access = nil
 		require.Equal(t, etcdimport.Result{
 			Revision: 20, KeyCount: 3, LeaseTTLs: map[kv.LeaseID]int64{9: 60}, DetachedKeyCount: 1, Checksum: checksum[:],
 		}, result)

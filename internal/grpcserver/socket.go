@@ -24,8 +24,10 @@ type Socket struct {
 	raw syscall.RawConn
 	// encrypter is the TLS connection above this one, once a Server has it.
 	encrypter *tls.Conn
-	input     inputCounters
-	writer    *rawsocket.Writer
+	// certificateName is the result of GetCertificateName for encrypter.
+	certificateName string
+	input           inputCounters
+	writer          *rawsocket.Writer
 
 	// mutex guards the fields below, because TLS also writes during a read, to answer a key update.
 	mutex sync.Mutex
@@ -51,7 +53,7 @@ func adoptSocket(accepted net.Conn) (outermost net.Conn, socket *Socket) {
 	for layer := accepted; ; {
 		switch current := layer.(type) {
 		case *Socket:
-			current.encrypter = encrypter
+			current.setEncrypter(encrypter)
 			return accepted, current
 		case *tls.Conn:
 			encrypter, layer = current, current.NetConn()

@@ -11,12 +11,12 @@ import (
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 )
 
-// copyCompactions calls copyCompaction periodically. Its steps also detect a later epoch while etcd is idle. It returns
-// only with an error.
+// copyCompactions calls copyCompaction and copyAccess periodically. Its steps also detect a later epoch while etcd is
+// idle. It returns only with an error.
 func (s *session) copyCompactions(ctx context.Context) (err error) {
 	for err == nil {
 		time.Sleep(retryInterval)
-		err = s.copyCompaction(ctx)
+		err = runStages(ctx, s.copyCompaction, s.copyAccess)
 	}
 	return err
 }

@@ -21,7 +21,7 @@ const (
 
 func (s *session) cutOver(ctx context.Context) error {
 	// Copying the leases twice leaves only the steps for the changed ones to the outage.
-	err := runStages(ctx, s.catchUp, s.verifyKeys, s.copyLeases, s.checkDirectRenewals, s.checkAuthDisabled, s.catchUp)
+	err := runStages(ctx, s.catchUp, s.verifyKeys, s.copyLeases, s.checkDirectRenewals, s.copyAccess, s.catchUp)
 	if err != nil {
 		return err
 	}
@@ -29,7 +29,8 @@ func (s *session) cutOver(ctx context.Context) error {
 	err = runStages(ctx, s.stopForwardedWrites, s.raiseFence, s.waitForEtcdRevision)
 	if err == nil {
 		fencedRevision := s.getState().Revision
-		err = runStages(ctx, s.copyLeases, func(ctx context.Context) error { return s.verifyFence(ctx, fencedRevision) })
+		// The fence does not stop changes of users and roles.
+		err = runStages(ctx, s.copyLeases, s.copyAccess, func(ctx context.Context) error { return s.verifyFence(ctx, fencedRevision) })
 	}
 	if err == nil {
 		err = s.applyStep(ctx, &migrationpb.Step{Phase: migrationpb.Phase_PHASE_COMPLETED, Leases: s.overdueLeases})

@@ -10,12 +10,10 @@ import (
 
 	"github.com/coreos/go-semver/semver"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
-	"github.com/voskar-cloud/revstore/internal/etcdimport"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
@@ -23,21 +21,17 @@ import (
 // one behind revstore, which reports its own version.
 const minEtcdVersion = "3.5.13"
 
-// ErrAuthEnabled refuses a source whose clients would lose their restrictions.
-var ErrAuthEnabled = fmt.Errorf(
-	`%w; admit only trusted clients with mutual TLS, run "etcdctl auth disable", and repeat the command`,
-	etcdimport.ErrAuthEnabled)
-
 // runSession passes run a session that has the store's current state. It uses one member of etcd, because a member lists
 // leases from its own state, and the next member in the next call.
 func (m *Migrator) runSession(ctx context.Context, run func(*session) error) error {
 	s := &session{Migrator: m, copiedLeases: map[int64]int64{}}
 	for index, endpoint := range slices.Concat(m.EtcdEndpoints, m.StoreEndpoints) {
-		name, tlsConfig, members := "etcd ", m.EtcdTLS, &s.etcdMembers
+		name, tlsConfig, login, members := "etcd ", m.EtcdTLS, m.EtcdLogin, &s.etcdMembers
 		if index >= len(m.EtcdEndpoints) {
-			name, tlsConfig, members = "new cluster ", m.StoreTLS, &s.storeMembers
+			name, tlsConfig, login, members = "new cluster ", m.StoreTLS, m.StoreLogin, &s.storeMembers
 		}
-		client, err := upstream.DialEtcd([]string{endpoint}, tlsConfig)
+		tokens := &upstream.TokenSource{Login: login}
+		client, err := upstream.DialEtcd([]string{endpoint}, tlsConfig, tokens.BuildDialOptions()...)
 		if err != nil {
 			return err
 		}
@@ -137,17 +131,6 @@ func (s *session) readStatuses(ctx context.Context, members []connection) []*pb.
 	}
 	reads.Wait()
 	return responses
-}
-
-// checkAuthDisabled fails if the cutover would lift restrictions of etcd's clients.
-func (s *session) checkAuthDisabled(ctx context.Context) error {
-	response, err := pb.NewAuthClient(s.etcd).AuthStatus(ctx, &pb.AuthStatusRequest{})
-	isDenied := errors.Is(err, rpctypes.ErrGRPCUserEmpty) || errors.Is(err, rpctypes.ErrGRPCUserNotFound) ||
-		errors.Is(err, rpctypes.ErrGRPCPermissionDenied)
-	if isDenied || response.GetEnabled() {
-		return ErrAuthEnabled
-	}
-	return err
 }
 
 func checkClusterID(member connection, response *pb.StatusResponse, reference connection, expectedID uint64) error {

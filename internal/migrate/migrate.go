@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
+	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
 const retryInterval = 500 * time.Millisecond
@@ -32,6 +33,8 @@ type Migrator struct {
 	// EtcdEndpoints are URLs that the members can reach too.
 	EtcdEndpoints []string
 	EtcdTLS       *tls.Config
+	// With authentication, these or the certificates must name a user with the root role.
+	StoreLogin, EtcdLogin upstream.Login
 	// DialTimeout bounds the wait for the endpoints that checkEndpoints cannot reach.
 	DialTimeout    time.Duration
 	RequestTimeout time.Duration
@@ -106,7 +109,8 @@ func (m *Migrator) repeatAttempts(ctx context.Context, run func(*session) error)
 		err := m.runSession(ctx, run)
 		switch status.Code(err) {
 		case codes.Aborted: // The next session finds the cause in the state.
-		case codes.Unavailable, codes.DeadlineExceeded, codes.ResourceExhausted, codes.OutOfRange, codes.Canceled, codes.Internal:
+		case codes.Unavailable, codes.DeadlineExceeded, codes.ResourceExhausted, codes.OutOfRange, codes.Canceled, codes.Internal,
+			codes.Unauthenticated:
 			if ctx.Err() == nil {
 				m.ReportProgress("Retrying after an error: %v", err)
 			}
@@ -142,15 +146,17 @@ func (s *session) runEpoch(ctx context.Context, run func(*session) error) error 
 		return errors.New("no migration to this cluster was started")
 	}
 	err := s.checkNotRetired(ctx)
-	if err == nil && !isAbort {
-		err = s.checkAuthDisabled(ctx)
-	}
 	if err == nil {
 		// An abort must be able to remove the fence from an etcd of any version.
 		err = s.checkEndpoints(ctx, !isAbort)
 	}
+	var access [][]byte
+	if err == nil && !isAbort {
+		// From the first epoch on, the members forward calls with their own permissions, so they must check their clients.
+		access, err = s.readAccessChange(ctx)
+	}
 	if err == nil {
-		err = s.startEpoch(ctx)
+		err = s.startEpoch(ctx, access)
 	}
 	if err != nil || isAbort {
 		return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -76,12 +77,13 @@ type session struct {
 
 func (s *session) getState() *migrationpb.State { return s.state.Load() }
 
-func (s *session) startEpoch(ctx context.Context) error {
+func (s *session) startEpoch(ctx context.Context, access [][]byte) error {
 	etcdHeader, err := s.etcd.readHeader(ctx)
 	if err != nil {
 		return err
 	}
 	err = s.applyStep(ctx, &migrationpb.Step{
+		Access: access,
 		Source: &migrationpb.Source{ClusterId: etcdHeader.ClusterId, Endpoints: []byte(strings.Join(s.EtcdEndpoints, ",")), OwnerId: s.ownerID},
 	})
 	if err != nil {
@@ -106,6 +108,11 @@ func (s *session) applyStep(ctx context.Context, step *migrationpb.Step) error {
 		Source: step.Source, Epoch: state.Epoch, PreviousRevision: state.Revision, Leases: step.Leases,
 		Revision: cmp.Or(step.Revision, state.Revision), Phase: cmp.Or(step.Phase, state.Phase), CompactRevision: step.CompactRevision,
 	}, 0
+	for part := range slices.Chunk(slices.Concat(step.Access...), messageBytes) {
+		message.Access = [][]byte{part}
+		_ = stream.Send(message)
+		message = &migrationpb.Step{}
+	}
 	for _, version := range step.Versions {
 		if sizeBytes+len(version) > messageBytes {
 			_ = stream.Send(message) // A failure ends the stream, and CloseAndRecv returns its cause.

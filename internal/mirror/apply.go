@@ -44,6 +44,9 @@ func (c *Cache) ApplyResponse(response *PreparedResponse) error {
 	c.applyMutex.Lock()
 	defer c.applyMutex.Unlock()
 	c.endTime = nil
+	if err := c.adoptAccess(response.Access); err != nil {
+		return err
+	}
 	if response.State != nil {
 		c.adoptState(response.State)
 	}

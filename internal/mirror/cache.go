@@ -63,6 +63,8 @@ type Cache struct {
 	// revision is the published one. eventRevision is that of the last event, and above revision while that is unpublished.
 	revision, eventRevision kv.Revision
 	boundaries              mvcc.Boundaries
+	// accessSequence is the highest that adoptAccess has received.
+	accessSequence uint64
 	// isContiguous is false until the first response of a subscription that does not start after revision.
 	isContiguous bool
 	// endTime is the monotonic time at which the last subscription with a response ended, or nil while it lasts.

@@ -47,7 +47,9 @@ func (a *applier) isRefusedByExport(kind commandKind) bool {
 	if kind == kindLeaseRenew {
 		return a.areLeasesSuspended()
 	}
-	return a.isExported() && slices.Contains([]commandKind{kindLeaseGrant, kindLeaseRevoke, kindRestore, kindSingleRevisionRestore}, kind)
+	return a.isExported() && slices.Contains([]commandKind{
+		kindLeaseGrant, kindLeaseRevoke, kindRestore, kindSingleRevisionRestore, kindAccessChange,
+	}, kind)
 }
 
 func (a *applier) isOutOfSpace() bool {

@@ -110,6 +110,9 @@ func (a *applier) applyCommand(command []byte) (any, error) {
 	if len(command) == 0 {
 		return nil, errors.New("command is empty")
 	}
+	if err := a.authorizeKind(commandKind(command[0]), header != nil); err != nil {
+		return nil, err
+	}
 	if a.isRefusedByMigration(commandKind(command[0])) {
 		return nil, ErrMigrating
 	}
@@ -139,6 +142,8 @@ func (a *applier) applyCommand(command []byte) (any, error) {
 		return applyMessage(a, payload, a.applyPutLimit)
 	case kindMigrationStep:
 		return applyMessage(a, payload, a.applyMigrationStep)
+	case kindAccessChange:
+		return applyMessage(a, payload, a.applyAccessChange)
 	case kindPolicy:
 		return nil, a.applyPolicy(payload)
 	case kindRestore, kindSingleRevisionRestore:
@@ -172,6 +177,9 @@ func (a *applier) applyTxn() (any, error) {
 	request, err := a.txns.takeTxn(a.engine, a.observer)
 	if err == nil {
 		err = a.refuseUnknownField(request.checkKnownFields())
+	}
+	if err == nil && a.access.IsEnabled() {
+		err = a.authorizeCaller(func(permissions *auth.Permissions) bool { return request.isAllowedFor(permissions, a.leases) })
 	}
 	if err != nil {
 		return nil, err

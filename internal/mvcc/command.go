@@ -33,6 +33,7 @@ const (
 	kindPutLimit
 
 	kindMigrationStep commandKind = 0x20
+	kindAccessChange  commandKind = 0x30
 )
 
 func (k commandKind) isTxn() bool { return k == kindTxn || k == kindDeltaTxn }

@@ -4,26 +4,45 @@ import (
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
-	"github.com/voskar-cloud/revstore/internal/mvcc/mvccpb"
+	"github.com/voskar-cloud/revstore/internal/protofield"
 )
 
 // headerMarker is the first byte of a command with a header. The size of the mvccpb.CommandHeader as a varint, that
 // message, the kind and the payload follow.
 const headerMarker = 0x01
 
+// Field numbers of mvccpb.CommandHeader, which every write can have.
+const (
+	headerUserField     = 1
+	headerRevisionField = 2
+)
+
 // AddHeader returns command, which has no header yet, with one that carries caller to Apply. It returns command itself
-// if caller is zero, and at a cluster version without headers, which has no users either.
+// at a cluster version without headers, which has no users either, and if a missing header means that caller is zero.
 func (s *Store) AddHeader(command []byte, caller auth.Identity) []byte {
-	if caller == (auth.Identity{}) || !s.GetClusterVersion().Has(clusterversion.CommandHeader) {
+	kind, _ := splitCommand(command)
+	isImplied := caller == auth.Identity{} && kind != kindCompact && kind != kindAlarm
+	if isImplied || !s.isFollower && !s.GetClusterVersion().Has(clusterversion.CommandHeader) {
 		return command
 	}
-	header := &mvccpb.CommandHeader{User: []byte(caller.User), AuthRevision: caller.Revision}
-	prefix := protowire.AppendVarint([]byte{headerMarker}, uint64(proto.Size(header)))
-	return append(appendMessage(prefix, header, len(command)), command...)
+	header := protofield.AppendBytes(make([]byte, 0, 64), headerUserField, []byte(caller.User))
+	if caller.Revision != 0 {
+		header = protofield.AppendInteger(header, headerRevisionField, int64(caller.Revision))
+	}
+	prefix := append(make([]byte, 0, 1+protowire.SizeBytes(len(header))+len(command)), headerMarker)
+	return append(protowire.AppendBytes(prefix, header), command...)
+}
+
+// RemoveHeader is the inverse of AddHeader for a command that another process has sent.
+func RemoveHeader(received []byte) (command []byte, caller auth.Identity, err error) {
+	header, command := splitHeader(received)
+	if header != nil && decodeCaller(header, &caller) != nil {
+		return nil, caller, errMalformedTxn
+	}
+	return command, caller, nil
 }
 
 // splitHeader returns the encoded header of command, or nil, and the kind and payload. It leaves a truncated header in
@@ -53,8 +72,20 @@ func (a *applier) decodeHeader(encoded []byte) error {
 	if !a.clusterVersion.Has(clusterversion.CommandHeader) {
 		return fmt.Errorf("command has a header at cluster version %d", a.clusterVersion)
 	}
-	header := &mvccpb.CommandHeader{}
-	err := a.decodeMessage(encoded, header)
-	a.caller = auth.Identity{User: string(header.User), Revision: header.AuthRevision}
-	return err
+	return decodeCaller(encoded, &a.caller)
+}
+
+func decodeCaller(header []byte, caller *auth.Identity) error {
+	fields := protofield.Reader{Remaining: header}
+	for fields.ReadField() {
+		switch fields.Number {
+		case headerUserField:
+			caller.User = string(fields.Bytes)
+		case headerRevisionField:
+			caller.Revision = uint64(fields.Integer)
+		default:
+			fields.Err = newUnknownFieldError("revstore.mvcc.CommandHeader", fields.Number)
+		}
+	}
+	return fields.Err
 }

@@ -44,6 +44,7 @@ func NewFollower(observer Observer, memory membudget.Budget) Follower {
 	store := &Store{observer: observer, applier: applier{state: newState()}, isFollower: true}
 	store.applier.observer, store.applier.leases = observer, &store.leases
 	store.SetMemoryBudget(memory)
+	store.publishAccess()
 	store.Close()
 	return Follower{store}
 }

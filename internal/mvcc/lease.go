@@ -95,6 +95,9 @@ func (a *applier) newLeaseTimer(ttlSeconds int64) lease.Timer {
 }
 
 func (a *applier) applyLeaseRenew(request *pb.LeaseKeepAliveRequest) (any, error) {
+	if err := a.authorizeLease(request.ID); err != nil {
+		return nil, err
+	}
 	response := &pb.LeaseKeepAliveResponse{Header: a.getReader().newHeader(), ID: request.ID}
 	l := a.leases.GetLease(kv.LeaseID(request.ID))
 	if l != nil {
@@ -106,6 +109,9 @@ func (a *applier) applyLeaseRenew(request *pb.LeaseKeepAliveRequest) (any, error
 }
 
 func (a *applier) applyLeaseRevoke(request *pb.LeaseRevokeRequest) (any, error) {
+	if err := a.authorizeLease(request.ID); err != nil {
+		return nil, err
+	}
 	l := a.leases.GetLease(kv.LeaseID(request.ID))
 	if l == nil {
 		return nil, rpctypes.ErrGRPCLeaseNotFound

@@ -60,11 +60,14 @@ func (a *applier) isRefusedByMigration(kind commandKind) bool {
 	isRefusedPurge := kind == kindPurge && a.clusterVersion.Has(clusterversion.MigrationRetention)
 	return a.migration.Phase.IsForwarding() && (isRefusedPurge || slices.Contains([]commandKind{
 		kindCompact, kindLeaseGrant, kindLeaseRevoke, kindLeaseRenew, kindRestore, kindSingleRevisionRestore,
+		kindAccessChange,
 	}, kind))
 }
 
-func (a *applier) applyMigrationStep(step *migrationpb.Step) (_ any, err error) {
+func (a *applier) applyMigrationStep(step *migrationpb.Step) (any, error) {
+	access, err := a.decodeCopiedAccess(slices.Concat(step.Access...))
 	switch {
+	case err != nil:
 	case a.migration.Phase == migrationpb.Phase_PHASE_COMPLETED:
 		err = status.Error(codes.Aborted, "revstore: the migration is completed")
 	case step.Epoch != a.migration.Epoch:
@@ -77,6 +80,7 @@ func (a *applier) applyMigrationStep(step *migrationpb.Step) (_ any, err error) 
 	if err != nil {
 		return nil, err
 	}
+	a.replaceAccess(access)
 	a.hash = mixHash(a.hash, int64(kindMigrationStep), int64(a.migration.Phase), int64(a.migration.Epoch))
 	return a.newMigrationState(), nil
 }
@@ -87,6 +91,9 @@ func (a *applier) startEpoch(source *migrationpb.Source) error {
 		return status.Errorf(codes.FailedPrecondition,
 			"revstore: the store has revision %d and %d leases, but a migration needs a cluster that no client has written to",
 			a.revision, a.leases.CountLeases())
+	case isFirst && a.access.NeedsIdentity():
+		return status.Error(codes.FailedPrecondition,
+			"revstore: the store has users, which those of etcd would replace; disable authentication and delete them")
 	case !isFirst && source.ClusterId != a.migration.ClusterID:
 		return status.Errorf(codes.FailedPrecondition,
 			"revstore: etcd has cluster id %x, but the store is a copy of cluster %x", source.ClusterId, a.migration.ClusterID)

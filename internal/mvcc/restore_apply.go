@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
@@ -88,6 +89,9 @@ func (a *applier) writeRestoreStep(plan *restorePlan, step *restoreStep) (err er
 
 func (a *applier) planRestoreCommand(payload []byte) (*restorePlan, error) {
 	command, err := a.decodeRestoreCommand(payload)
+	if err == nil {
+		err = a.authorizeCaller(func(permissions *auth.Permissions) bool { return permissions.CanRestore(command.request) })
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/auth"
+	"github.com/voskar-cloud/revstore/internal/auth/accesspb"
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc/lease"
@@ -44,12 +46,13 @@ type state struct {
 	summary
 	lastElapsed     time.Duration
 	commitUnixNanos int64
+	access          *auth.State
 	// marks is ordered by time.
 	marks []timeMark
 }
 
 func newState() state {
-	return state{summary: summary{
+	return state{access: auth.Initial, summary: summary{
 		clusterVersion: clusterversion.V1,
 		revision:       kv.InitialRevision,
 		window:         window{oldestRevision: kv.InitialRevision, compactRevision: -1},
@@ -71,7 +74,18 @@ func (s *Store) CaptureState() (appendCaptured func(buffer []byte) []byte) {
 // BuildImportState returns the state for an engine into which keys were imported up to revision. It has no history:
 // revision is the oldest readable one, and watches start after it. leaseTTLs gives each lease's TTL in seconds.
 func BuildImportState(revision kv.Revision, commitUnixNanos int64, leaseTTLs map[kv.LeaseID]int64) []byte {
+	return BuildImportStateWithAccess(revision, commitUnixNanos, leaseTTLs, nil)
+}
+
+// BuildImportStateWithAccess adds etcd's users and roles, unless access is nil. The state then has cluster version 5.
+func BuildImportStateWithAccess(
+	revision kv.Revision, commitUnixNanos int64, leaseTTLs map[kv.LeaseID]int64, access *accesspb.State,
+) []byte {
 	imported := newState()
+	if access != nil {
+		imported.clusterVersion = clusterversion.Version(clusterversion.AccessControl)
+		imported.access = auth.Initial.ReplaceWith(access)
+	}
 	imported.revision, imported.commitUnixNanos = revision, commitUnixNanos
 	imported.window.oldestRevision, imported.window.baseRevision = revision, revision
 	var leases []lease.Record

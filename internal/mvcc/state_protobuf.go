@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc/lease"
 	"github.com/voskar-cloud/revstore/internal/mvcc/mvccpb"
@@ -41,6 +42,9 @@ func appendProtobufState(buffer []byte, s *state, leases lease.Snapshot) []byte 
 			OwnerId:         s.migration.OwnerID,
 			CutoverRevision: int64(s.migration.CutoverRevision),
 		},
+	}
+	if s.access != auth.Initial {
+		message.Access = s.access.GetMessage()
 	}
 	for _, alarm := range s.alarms {
 		message.Alarms = append(message.Alarms, &mvccpb.Alarm{MemberId: alarm.MemberID, Type: int32(alarm.Type)})
@@ -78,6 +82,9 @@ func decodeProtobufState(data []byte, s *state) ([]lease.Record, error) {
 		Endpoints:       migration.GetEndpoints(),
 		OwnerID:         migration.GetOwnerId(),
 		CutoverRevision: kv.Revision(migration.GetCutoverRevision()),
+	}
+	if message.Access != nil {
+		s.access = auth.NewState(message.Access)
 	}
 	return s.decodeLeases(message.Leases)
 }

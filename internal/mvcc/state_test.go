@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/voskar-cloud/revstore/internal/auth"
+	"github.com/voskar-cloud/revstore/internal/auth/accesspb"
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc/lease"
 	"github.com/voskar-cloud/revstore/internal/mvcc/mvccpb"
@@ -52,6 +54,13 @@ func newVersion4State() (state, []lease.Record) {
 func newCurrentState() (state, []lease.Record) {
 	current, leases := newVersion4State()
 	current.clusterVersion = clusterversion.Max
+	current.access = auth.NewState(&accesspb.State{
+		IsEnabled: true, Sequence: 35, Revision: 36,
+		Users: []*accesspb.User{{
+			Name: []byte{37}, PasswordHash: []byte{38}, HasNoPassword: true, Roles: [][]byte{{39}}, TokenKey: []byte{40}, KeySequence: 41,
+		}},
+		Roles: []*accesspb.Role{{Name: []byte{42}, Permissions: []*accesspb.Permission{{Type: 1, Key: []byte{43}, RangeEnd: []byte{44}}}}},
+	})
 	return current, leases
 }
 
@@ -89,6 +98,8 @@ func TestProtobufStateKeepsEveryField(t *testing.T) {
 	original, originalLeases := newCurrentState()
 	decoded, decodedLeases, err := unmarshalState(marshalState(&original, originalLeases))
 	require.NoError(t, err)
+	require.True(t, proto.Equal(original.access.GetMessage(), decoded.access.GetMessage()))
+	decoded.access = original.access
 	require.Equal(t, original, decoded)
 	require.Equal(t, originalLeases, decodedLeases)
 	for _, message := range ListMessages(t, newStateMessage(t)) {

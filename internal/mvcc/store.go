@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc/lease"
@@ -56,6 +57,7 @@ type Store struct {
 	applier   applier
 	leases    lease.Table
 	published atomic.Pointer[sharedView]
+	access    atomic.Pointer[auth.State]
 	// isFollower is set in the store of a Follower.
 	isFollower                               bool
 	omittedValueCount, putCount, deleteCount atomic.Int64
@@ -127,6 +129,7 @@ func (s *Store) publish(engineView storage.View) {
 	a.updateNoticeDue()
 	if !s.isFollower {
 		a.midpointRevision = a.findMidpointRevision()
+		s.publishAccess()
 	}
 	s.replaceView(engineView)
 	if s.observer != nil {

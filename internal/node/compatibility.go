@@ -9,7 +9,7 @@ import (
 )
 
 // Flags of etcd that have nothing to control here. The suffix "?" marks a flag whose value is optional.
-const ignoredFlags = `auth-token auth-token-ttl backend-batch-interval backend-batch-limit backend-bbolt-freelist-type bcrypt-cost
+const ignoredFlags = `auth-token backend-batch-interval backend-batch-limit backend-bbolt-freelist-type
 	bootstrap-defrag-threshold-megabytes client-cert-file client-key-file compact-hash-check-enabled?
 	compact-hash-check-time compaction-batch-limit compaction-sleep-interval corrupt-check-time discovery-cacert
 	discovery-cert discovery-dial-timeout discovery-fallback discovery-insecure-skip-tls-verify?

@@ -44,6 +44,7 @@ type Config struct {
 	ClientTLS            TLSSettings
 	PeerTLS              TLSSettings
 	EtcdTLS              TLSSettings
+	EtcdLogin            LoginSettings
 	TLSProtocol          TLSProtocol
 	AllowPlaintext       bool
 	ReusePort            bool

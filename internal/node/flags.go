@@ -81,6 +81,7 @@ func (c *Config) registerServingFlags(flags *pflag.FlagSet) {
 		c.Tuning.OmitsCallDurations = strings.EqualFold(strings.TrimSpace(value), "basic")
 		return nil
 	})
+	registerTokenFlags(flags, &c.Tuning)
 	c.registerLogFlags(flags)
 	flags.BoolVar(&c.EnablePprof, "enable-pprof", false, "serve /debug/pprof/ on client URLs and loopback metrics URLs")
 }

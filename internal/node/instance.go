@@ -166,6 +166,7 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 	current.peerMux.Handle(transport.Path, current.transport)
 	current.peerMux.Handle(snapshot.Path, current.snapshots)
 	current.etcd = &upstream.Etcd{GetEndpoints: func() []byte { return current.GetStore().GetMigration().Endpoints }, GetTLSConfig: n.etcdTLS.getConfig}
+	current.etcd.Tokens.Login, current.etcd.Tokens.MaxAge = n.etcdLogin, etcdTokenMaxAge
 	current.standby = n.newStandby(current, identity)
 	current.renewer = upstream.NewMemberRenewer(current.standby.Config)
 	isReopened := n.hasOpenedInstance

@@ -19,6 +19,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
 	"github.com/voskar-cloud/revstore/internal/replica"
+	"github.com/voskar-cloud/revstore/internal/upstream"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
@@ -35,6 +36,7 @@ type node struct {
 	clientTLS   *tlsReloader
 	peerTLS     *tlsReloader
 	etcdTLS     *tlsReloader
+	etcdLogin   upstream.Login
 	peerClient  *http.Client
 	directory   *bootstrap.Directory
 	agent       *bootstrap.Agent
@@ -63,6 +65,10 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	n.etcdTLS, err = newTLSReloader(config.EtcdTLS, logger)
 	if err != nil {
 		return fmt.Errorf("TLS for etcd: %w", err)
+	}
+	n.etcdLogin, err = config.EtcdLogin.readLogin()
+	if err != nil {
+		return err
 	}
 
 	n.directory, err = bootstrap.OpenDirectory(config.DataDirectory)

@@ -67,8 +67,12 @@ func (n *node) runProxyInstance(ctx context.Context, config ProxyConfig, upstrea
 	memory, registry := n.config.MemoryBudget, n.newRegistry()
 	upstreamTLS.registerMetrics(registry, "upstream")
 	controller := admission.NewController(admission.Config{Registerer: registry})
+	login, err := config.UpstreamLogin.readLogin()
+	if err != nil {
+		return err
+	}
 	backend, err := proxy.Open(upstream.Config{
-		ListEndpoints: func() []url.URL { return config.Endpoints }, GetTLSConfig: upstreamTLS.getConfig,
+		ListEndpoints: func() []url.URL { return config.Endpoints }, GetTLSConfig: upstreamTLS.getConfig, Login: login,
 		Probation: upstream.DefaultProbation, MaxUnsentBytes: memory.GetBytes(membudget.PendingWrites), Logger: n.logger, Registerer: registry,
 	}, mirror.Config{
 		FS: vfs.OS{}, Clock: clock.System{}, Directory: filepath.Join(config.DataDirectory, mirrorDirectoryName),

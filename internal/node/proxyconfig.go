@@ -24,6 +24,7 @@ type ProxyConfig struct {
 	EndpointNames   []string
 	Endpoints       URLList
 	UpstreamTLS     TLSSettings
+	UpstreamLogin   LoginSettings
 	DiskBudgetBytes int64
 }
 
@@ -35,6 +36,7 @@ func (c *ProxyConfig) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.UpstreamTLS.TrustedCAFile, "cacert", "", "authority of the endpoints' certificates (default: the system's)")
 	flags.StringVar(&c.UpstreamTLS.CertFile, "cert", "", "client certificate for the endpoints")
 	flags.StringVar(&c.UpstreamTLS.KeyFile, "key", "", "key of --cert")
+	c.UpstreamLogin.registerFlags(flags, "", "the endpoints")
 	flags.StringVar(&c.DataDirectory, "data-dir", "proxy.revstore", "directory for the copies of watched ranges, which are never reused after a restart")
 	flags.Var((*byteCount)(&c.DiskBudgetBytes), "disk-budget", "largest size of those copies; with 0, the proxy keeps none")
 	c.registerServingFlags(flags)

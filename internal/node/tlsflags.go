@@ -43,6 +43,7 @@ func (c *Config) registerEtcdTLSFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.EtcdTLS.TrustedCAFile, "etcd-cafile", "", `authority of the etcd that "revctl migrate" replaces (default: the system's)`)
 	flags.StringVar(&c.EtcdTLS.CertFile, "etcd-certfile", "", "client certificate for that etcd")
 	flags.StringVar(&c.EtcdTLS.KeyFile, "etcd-keyfile", "", "key of --etcd-certfile")
+	c.EtcdLogin.registerFlags(flags, "etcd-", "that etcd")
 }
 
 func (s *TLSSettings) registerFlags(flags *pflag.FlagSet, prefix, role string) {

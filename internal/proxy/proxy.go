@@ -33,6 +33,8 @@ type Proxy struct {
 	*upstream.Link
 	*mirror.Cache
 	config mirror.Config
+	// denialCount belongs to runSubscriptions.
+	denialCount int
 }
 
 // Open returns a proxy that works while Run runs. It sets Source and StartReadAhead of cacheConfig.

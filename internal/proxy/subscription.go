@@ -10,12 +10,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/mirror"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
-// resubscribeDelay separates the subscriptions on one session, so that a recurring error is no busy loop.
-const resubscribeDelay = 100 * time.Millisecond
+const (
+	// resubscribeDelay separates the subscriptions on one session, so that a recurring error is no busy loop.
+	resubscribeDelay = 100 * time.Millisecond
+	// After maxDenialCount denied subscriptions in a row, the proxy refuses its clients.
+	maxDenialCount            = 3
+	untrustedResubscribeDelay = time.Second
+)
 
 var errRetirementOverdue = errors.New("the stream is too far behind to confirm that a copy is dropped")
 
@@ -28,9 +34,17 @@ func (p *Proxy) runSubscriptions(ctx context.Context) error {
 		}
 		err = p.runSubscription(session, isCompacted)
 		isCompacted = errors.Is(err, rpctypes.ErrGRPCCompacted)
+		delay := resubscribeDelay
+		if errors.Is(err, auth.ErrUntrustedProxy) {
+			if p.denialCount++; p.denialCount < maxDenialCount {
+				continue // The next subscription has a new token.
+			}
+			delay = untrustedResubscribeDelay
+			p.WithholdAccess()
+		}
 		select {
 		case <-session.Context.Done():
-		case <-time.After(resubscribeDelay):
+		case <-time.After(delay):
 			p.config.Logger.Warn("restarting the delta stream", "cause", err)
 			session.RecordSubscriptionError(err)
 		}
@@ -58,6 +72,7 @@ func (p *Proxy) runSubscription(session *upstream.Session, isCompacted bool) err
 
 // ApplyResponse also ends a subscription that is too far behind to confirm a retirement.
 func (p *Proxy) ApplyResponse(response *mirror.PreparedResponse) error {
+	p.denialCount = 0
 	err := p.Cache.ApplyResponse(response)
 	if err == nil && p.IsRetirementOverdue() {
 		return errRetirementOverdue

@@ -21,11 +21,13 @@ import (
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube/scan"
 	memberstatus "github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
 type connectionOptions struct {
 	endpoints                   []string
 	tls                         transport.TLSInfo
+	login                       upstream.Login
 	dialTimeout, requestTimeout time.Duration
 	encryptionConfigPath        string
 	kubePrefix                  string
@@ -50,7 +52,7 @@ func (a *app) openConnection(ctx context.Context) (err error) {
 		return fmt.Errorf("--dial-timeout is %s and --command-timeout is %s, expected both to be positive",
 			a.connection.dialTimeout, a.connection.requestTimeout)
 	}
-	if err := a.connection.loadCertificates(); err != nil {
+	if err := errors.Join(a.connection.loadCertificates(), a.completeLogin(&a.connection.login, "user")); err != nil {
 		return err
 	}
 	if a.client, _, err = a.connection.dialEndpoints(ctx, endpoints); err != nil {
@@ -76,7 +78,10 @@ func (o *connectionOptions) loadCertificates() (err error) {
 
 // dialEndpoints returns a client of endpoints, and the status of one of them. The caller must close the client.
 func (o *connectionOptions) dialEndpoints(ctx context.Context, endpoints []string) (*client.Client, *pb.StatusResponse, error) {
-	connection, err := client.New(clientv3.Config{Endpoints: endpoints, TLS: o.tlsConfig, Logger: zap.NewNop()})
+	connection, err := client.New(clientv3.Config{
+		Endpoints: endpoints, TLS: o.tlsConfig, Logger: zap.NewNop(),
+		DialOptions: (&upstream.TokenSource{Login: o.login}).BuildDialOptions(),
+	})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -116,7 +121,7 @@ func explainDialError(endpoints []string, err error) error {
 	containsAny := func(parts ...string) bool {
 		return slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(err.Error(), part) })
 	}
-	var hint string
+	hint := describeLoginError(err)
 	switch {
 	case containsAny("connection refused"):
 		hint = "\nStart a local cluster with \"revstore dev\", or name the members with --endpoints."
@@ -149,6 +154,8 @@ func (a *app) explainError(ctx context.Context, err error) string {
 	switch {
 	case ctx.Err() != nil:
 		return "interrupted"
+	case !strings.HasPrefix(message, "cannot connect") && describeLoginError(err) != "":
+		return message + describeLoginError(err)
 	case isGap:
 		return strings.Replace(message, gapErr.Error(), gapErr.Gap.DescribeBounds(formatTime), 1)
 	case errors.Is(err, client.ErrUnsupported):

@@ -36,8 +36,6 @@ func (a *app) newImportCommand() *cobra.Command {
 	registerTargetFlags(command, &target, "lowest revision of the new cluster (default: derived from the clock)")
 	command.Flags().BoolVar(&options.AllowMissingChecksum, "skip-hash-check", false,
 		"accept a file without a checksum, such as member/snap/db of a stopped etcd")
-	command.Flags().BoolVar(&options.DiscardAuth, "discard-auth", false,
-		"accept an etcd with authentication, and give every client that can connect full access")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		progress := newProgressLimiter()
 		options.ReportProgress = func(importedCount, keyCount int) {
@@ -51,6 +49,10 @@ func (a *app) newImportCommand() *cobra.Command {
 		}
 		if result.DetachedKeyCount != 0 {
 			a.printNote("Warning: the lease of %s is not in the file. As in etcd, they never expire.", formatCount(result.DetachedKeyCount, "key"))
+		}
+		if access := result.Access; access != nil {
+			a.printNote("Imported %s and %s. Authentication enabled: %t.",
+				formatCount(len(access.Users), "user"), formatCount(len(access.Roles), "role"), access.IsEnabled)
 		}
 		record := importRecord{Revision: result.Revision, KeyCount: result.KeyCount, LeaseCount: len(result.LeaseTTLs), StartRevision: result.StartRevision}
 		return a.printResult(record, fmt.Sprintf(
@@ -66,8 +68,6 @@ func explainImportError(err error) error {
 	switch {
 	case errors.Is(err, etcdimport.ErrNotSnapshot):
 		return fmt.Errorf("%w; decompress a compressed file first, or use \"revctl snapshot restore\" for a backup of revstore", err)
-	case errors.Is(err, etcdimport.ErrAuthEnabled):
-		return fmt.Errorf("%w; admit only trusted clients with mutual TLS, and add --discard-auth", err)
 	case errors.Is(err, etcdimport.ErrMissingChecksum):
 		return fmt.Errorf("%w: it is truncated, or a copy of member/snap/db, which needs --skip-hash-check", err)
 	}

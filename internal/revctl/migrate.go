@@ -39,10 +39,17 @@ func (a *app) newMigrateCommand() *cobra.Command {
 	flags.StringVar(&source.tls.TrustedCAFile, "from-cacert", "", "certificate authority that verifies etcd (default: --cacert)")
 	flags.StringVar(&source.tls.CertFile, "from-cert", "", "client certificate for etcd (default: --cert)")
 	flags.StringVar(&source.tls.KeyFile, "from-key", "", "key of --from-cert")
+	flags.StringVar(&source.login.User, "from-user", "", "`NAME[:PASSWORD]` for etcd (default: --user)")
 	flags.StringVar(&migrator.WorkDirectory, "work-dir", ".", "directory for a temporary snapshot of etcd")
 	addCommand := func(name, summary string, run func(context.Context) error, record migrationRecord, text string) {
 		command.AddCommand(&cobra.Command{
 			Use: name + " --from ETCD", Short: summary, Args: cobra.NoArgs,
+			PreRunE: func(*cobra.Command, []string) error {
+				// The new cluster gets the users of etcd, so one login serves for both.
+				err := errors.Join(a.completeLogin(&source.login, "from-user"), a.completeLogin(&a.connection.login, "user"))
+				source.login, a.connection.login = cmp.Or(source.login, a.connection.login), cmp.Or(a.connection.login, source.login)
+				return err
+			},
 			RunE: a.runConnected(func(ctx context.Context, _ []string) error {
 				err := a.configureMigrator(ctx, &migrator, source)
 				if err == nil {
@@ -82,15 +89,13 @@ func (a *app) configureMigrator(ctx context.Context, migrator *migrate.Migrator,
 		return errors.New("--from is empty, expected at least one HOST:PORT of etcd")
 	}
 	etcd, _, err := source.dialEndpoints(ctx, endpoints)
-	if err != nil && strings.Contains(err.Error(), "user name is empty") { // The error has lost its status code.
-		return migrate.ErrAuthEnabled
-	}
 	if err != nil {
-		return fmt.Errorf("cannot connect to --from %s: %w", strings.Join(endpoints, ","), err)
+		return fmt.Errorf("cannot connect to --from %s: %w%s", strings.Join(endpoints, ","), err, describeLoginError(err))
 	}
 	_ = etcd.Close() // It fails only if it is closed already.
 	migrator.DialTimeout, migrator.RequestTimeout = a.connection.dialTimeout, a.connection.requestTimeout
 	migrator.StoreEndpoints, migrator.StoreTLS = a.connection.listEndpoints(), a.connection.tlsConfig
+	migrator.EtcdLogin, migrator.StoreLogin = source.login, a.connection.login
 	migrator.EtcdEndpoints, migrator.EtcdTLS = endpoints, source.tlsConfig
 	return nil
 }

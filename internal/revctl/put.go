@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 type writeRecord struct {
@@ -56,7 +58,7 @@ func (a *app) newDeleteCommand() *cobra.Command {
 		}
 		ctx, cancel := a.client.LimitContext(ctx)
 		defer cancel()
-		response, err := a.client.Delete(ctx, selected.Keys.Key, clientv3.WithRange(selected.Keys.RangeEnd))
+		response, err := a.client.Delete(status.RequestAudit(ctx), selected.Keys.Key, clientv3.WithRange(selected.Keys.RangeEnd))
 		if err != nil {
 			return fmt.Errorf("delete %s: %w", selected, err)
 		}

@@ -104,6 +104,8 @@ func (a *app) newRootCommand() *cobra.Command {
 	flags.StringVar(&options.tls.TrustedCAFile, "cacert", "", "file of the certificate authority that verifies the members")
 	flags.StringVar(&options.tls.CertFile, "cert", "", "file of the client certificate")
 	flags.StringVar(&options.tls.KeyFile, "key", "", "file of the client certificate's key")
+	flags.StringVar(&options.login.User, "user", "", "`NAME[:PASSWORD]` (default: the common name of --cert)")
+	flags.StringVar(&options.login.Password, "password", "", "password of --user")
 	flags.BoolVar(&options.tls.InsecureSkipVerify, "insecure-skip-tls-verify", false, "do not verify the members' certificates")
 	flags.DurationVar(&options.dialTimeout, "dial-timeout", 3*time.Second, "timeout for connecting")
 	flags.DurationVar(&options.requestTimeout, "command-timeout", 15*time.Second, "timeout for each request")

@@ -24,7 +24,7 @@ func (a *app) formatUndoCommand(selected *target, options restoreOptions, report
 	a.connectionFlags.VisitAll(func(flag *pflag.Flag) {
 		if flag.Name == "endpoints" && flag.Changed {
 			command = append(command, "--endpoints="+strings.Join(a.connection.listEndpoints(), ","))
-		} else if flag.Changed {
+		} else if flag.Changed && flag.Name != "password" { // completeLogin has removed it from --user.
 			command = append(command, "--"+flag.Name+"="+flag.Value.String())
 		}
 	})
@@ -78,6 +78,9 @@ func (a *app) reportEnclosingRestore(ctx context.Context, revision int64) error 
 		for version, err := range a.getHistoryClient().ListVersions(ctx, client.SelectPrefix(""), client.ListOptions{MinRevision: minRevision, MaxRevision: revision + 1}) {
 			if errors.Is(err, rpctypes.ErrCompacted) {
 				return nil // The restore of a backup has skipped the next revision.
+			}
+			if errors.Is(err, rpctypes.ErrPermissionDenied) {
+				return nil // The note needs the history of all keys, and the restore does not.
 			}
 			if err != nil {
 				return err

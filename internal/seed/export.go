@@ -29,7 +29,7 @@ func ExportBackup(
 		}
 		view := engine.AcquireView()
 		defer view.Release()
-		return etcdimport.Export(ctx, snapshotPath, view, leaseTTLs, exported.Revision)
+		return etcdimport.Export(ctx, snapshotPath, view, leaseTTLs, store.GetAccess().GetMessage(), exported.Revision)
 	}
 	err = ReadBackup(ctx, source, workDirectory, exportStore)
 	return exported, err

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -150,6 +151,9 @@ func rewindKeys(
 }
 
 func applyCommand(store *mvcc.Store, command []byte) error {
+	if store.GetAccess().IsEnabled() {
+		command = store.AddHeader(command, auth.Identity{User: auth.RootUser})
+	}
 	results, err := store.Apply([]mvcc.Batch{{Commands: [][]byte{command}, NeedsResults: true}})
 	if err != nil {
 		return err

@@ -146,7 +146,7 @@ func ImportEtcd(ctx context.Context, path string, target Target, options etcdimp
 			if err == nil {
 				result.StartRevision, err = chooseImportRevision(result.Revision, target.Revision, time.Now())
 			}
-			return mvcc.BuildImportState(result.Revision, 0, result.LeaseTTLs), err
+			return mvcc.BuildImportStateWithAccess(result.Revision, 0, result.LeaseTTLs, result.Access), err
 		})
 		// The digest differs from that of an import without a start revision, whose founder would not advance its state.
 		digest := fmt.Sprintf("etcd snapshot %.16x with a start revision", result.Checksum)

@@ -63,6 +63,9 @@ type Etcd struct {
 	// GetTLSConfig is called for each handshake.
 	GetTLSConfig func() *tls.Config
 
+	// Tokens must have a MaxAge, because a relayed stream cannot report that etcd has refused its token.
+	Tokens TokenSource
+
 	relayOnce sync.Once
 	relay     *watchRelay
 	// renewalEndpoint has answered the last lease renewal.
@@ -130,14 +133,31 @@ func (e *Etcd) closeClient() {
 	}
 }
 
+// newOutgoingContext identifies this member, which has checked the permissions of the incoming call of ctx.
+func (e *Etcd) newOutgoingContext(ctx context.Context) (context.Context, error) {
+	if e.Tokens.User == "" {
+		return passMetadata(ctx), nil
+	}
+	connection, err := e.getConnection()
+	if err != nil {
+		return nil, err
+	}
+	return e.Tokens.AddToken(passMetadata(ctx), connection)
+}
+
 // ForwardUnary is Link.ForwardUnary with one attempt.
 func (e *Etcd) ForwardUnary(ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int) (response mem.BufferSlice, err error) {
 	connection, err := e.getConnection()
 	if err != nil {
 		return nil, err
 	}
+	ctx, err = e.newOutgoingContext(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var receiver peer.Peer
-	err = connection.Invoke(passMetadata(ctx), method, request, &response, grpc.MaxCallRecvMsgSize(maxResponseBytes), grpc.Peer(&receiver))
+	err = connection.Invoke(ctx, method, request, &response, grpc.MaxCallRecvMsgSize(maxResponseBytes), grpc.Peer(&receiver))
+	e.Tokens.recordResult(ctx, err)
 	if !isIdempotent && receiver.Addr == nil && grpcstatus.Code(err) == codes.Unavailable {
 		return nil, status.ErrWriteNotSent
 	}
@@ -166,17 +186,21 @@ func (e *Etcd) ProbeEndpoints(ctx context.Context, endpoints []byte, expectedClu
 // ForwardStream is like Link.ForwardStream, but answers lease renewals only after the half-close of client.
 func (e *Etcd) ForwardStream(method string, client grpc.ServerStream) error {
 	e.relayOnce.Do(func() { e.relay = newWatchRelay(etcdWatchWindowBytes, e.dialEndpoint) })
+	ctx, err := e.newOutgoingContext(client.Context())
+	if err != nil {
+		return err
+	}
 	if method == pb.Lease_LeaseKeepAlive_FullMethodName {
-		return e.forwardRenewals(client)
+		return e.forwardRenewals(ctx, client)
 	}
 	if isWatchMethod(method) {
-		return e.relay.relayWatch(passMetadata(client.Context()), e.shuffleEndpoints(), method, client)
+		return e.relay.relayWatch(ctx, e.shuffleEndpoints(), method, client)
 	}
 	connection, err := e.getConnection()
 	if err != nil {
 		return err
 	}
-	return relayStream(passMetadata(client.Context()), connection, method, client)
+	return relayStream(ctx, connection, method, client)
 }
 
 // shuffleEndpoints returns the endpoints in random order, so that a client that retries reaches another member of etcd.

@@ -45,7 +45,7 @@ var errUnconfirmedLeaseLoss = errors.New("etcd has answered a renewal with TTL 0
 
 // forwardRenewals sends the renewals of client in one call, once client has half-closed. No stream is then bound to a member of
 // etcd that can go silent, and a cutover can attribute every long-lived renewal stream of etcd to a direct client.
-func (e *Etcd) forwardRenewals(client grpc.ServerStream) error {
+func (e *Etcd) forwardRenewals(ctx context.Context, client grpc.ServerStream) error {
 	var leaseIDs []int64
 	var request pb.LeaseKeepAliveRequest
 	for err := client.RecvMsg(&request); !errors.Is(err, io.EOF); err = client.RecvMsg(&request) {
@@ -54,7 +54,7 @@ func (e *Etcd) forwardRenewals(client grpc.ServerStream) error {
 		}
 		leaseIDs = append(leaseIDs, request.ID)
 	}
-	for ctx, needsBarrier := passMetadata(client.Context()), false; len(leaseIDs) > 0; {
+	for needsBarrier := false; len(leaseIDs) > 0; {
 		responseCount, err := e.forwardRenewalBatch(ctx, leaseIDs, client, needsBarrier)
 		if errors.Is(err, errUnconfirmedLeaseLoss) {
 			needsBarrier = true

@@ -23,17 +23,37 @@ import (
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
-// passMetadata passes the metadata of an incoming call on.
+// identityKeys includes the metadata with which etcd ignores the name of a certificate.
+var identityKeys = []string{
+	rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger, grpcserver.CallerKey, grpcserver.LinkKey,
+	"grpcgateway-accept", "grpcgateway-authorization",
+}
+
+// passCaller is passMetadata for another revstore server, which checks the permissions of the call's original client.
+func passCaller(ctx context.Context) context.Context {
+	var pairs []string
+	if stream := grpcserver.FindStream(ctx); stream != nil {
+		for _, value := range stream.EncodeCredentials() {
+			pairs = append(pairs, grpcserver.CallerKey, value)
+		}
+	}
+	return metadata.AppendToOutgoingContext(passMetadata(ctx), pairs...)
+}
+
+// passMetadata passes the metadata of an incoming call on, except for what identifies its caller.
 func passMetadata(ctx context.Context) context.Context {
 	pairs, _ := metadata.FromIncomingContext(ctx)
+	for _, key := range identityKeys {
+		pairs.Delete(key)
+	}
 	return metadata.NewOutgoingContext(ctx, pairs)
 }
 
 func (l *Link) newOutgoingContext(ctx context.Context) context.Context {
 	if l.marksCalls {
-		return metadata.AppendToOutgoingContext(passMetadata(ctx), grpcserver.ForwardedKey, fmt.Sprint(admission.GetClient(ctx).ID))
+		return metadata.AppendToOutgoingContext(passCaller(ctx), grpcserver.ForwardedKey, fmt.Sprint(admission.GetClient(ctx).ID))
 	}
-	return metadata.AppendToOutgoingContext(passMetadata(ctx), grpcserver.SharedConnectionKey, "true")
+	return metadata.AppendToOutgoingContext(passCaller(ctx), grpcserver.SharedConnectionKey, "true")
 }
 
 // ForwardUnary repeats an incoming call on the current session, and returns the encoded response. If that exceeds
@@ -63,7 +83,7 @@ func needsQuorum(request any) bool {
 		return len(ops) == 0 || slices.ContainsFunc(ops, func(op *pb.RequestOp) bool { return needsQuorum(op.GetRequestRange()) })
 	case *pb.MemberListRequest:
 		return request.Linearizable
-	case *pb.StatusRequest, *pb.HashKVRequest:
+	case *pb.StatusRequest, *pb.HashKVRequest, *pb.AuthenticateRequest:
 		return false
 	default:
 		return true

@@ -51,6 +51,8 @@ type Config struct {
 	Probation time.Duration
 	// MaxUnsentBytes raises the limit on the commands of ExecuteTxn that wait for a congested connection.
 	MaxUnsentBytes int
+	// Login, if set, identifies the link in place of its certificate.
+	Login Login
 	// IsLeaf exempts a link that serves nobody, and so is no part of a cycle, from the limit on hops.
 	IsLeaf     bool
 	Logger     *slog.Logger

@@ -88,7 +88,7 @@ func (l *Link) NewRenewer() *Renewer {
 func (l *Link) NewFallbackRenewer() *Renewer {
 	renewer := newStandbyRenewer(Config{
 		ListEndpoints: l.config.ListEndpoints, GetTLSConfig: l.config.GetTLSConfig, Dial: l.config.Dial, Logger: l.config.Logger,
-		acceptsForwardedHeartbeats: true,
+		Login: l.config.Login, acceptsForwardedHeartbeats: true,
 	})
 	useStandby := renewer.useLink
 	// The Renewer is not used before l has had a session.

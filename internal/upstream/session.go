@@ -80,13 +80,13 @@ func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, err
 	session := &Session{endpoint: endpoint, isLeaf: l.config.IsLeaf}
 	session.txns.maxUnsentBytes = max(minUnsentBytes, l.config.MaxUnsentBytes)
 	session.liveness.barrierCompleted, session.liveness.firstBarrierCompleted = make(chan struct{}, 1), make(chan struct{})
-	connection, err := grpc.NewClient("passthrough:///"+endpoint.Host,
+	connection, err := grpc.NewClient("passthrough:///"+endpoint.Host, append(l.buildIdentityOptions(),
 		grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithContextDialer(l.newSingleDialer(session)),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.ForceCodecV2(wire.Codec{})),
-	)
+	)...)
 	if err != nil {
 		return nil, err
 	}

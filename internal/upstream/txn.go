@@ -13,6 +13,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -75,6 +76,9 @@ func (l *Link) ExecuteTxn(callerCtx context.Context, command []byte) (response [
 			cancel()
 		}
 		if hasResult {
+			if errors.Is(result.err, auth.ErrUntrustedProxy) {
+				return status.ErrWriteNotSent // The token of the stream is outdated, and the next session gets another.
+			}
 			response = result.response
 			return result.err
 		}

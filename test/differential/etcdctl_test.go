@@ -127,8 +127,18 @@ func checkAuthentication(t *testing.T, e etcdctl) {
 	require.Contains(t, e.runCommand("--user root:password put authenticated 1"), "OK\n")
 	require.Equal(t, "Authentication Disabled\n", e.runCommand("auth disable"))
 	require.Empty(t, e.runCommand("user list")+e.runCommand("role list"))
-	e.requireFailure("user add root:password", "Unimplemented")
-	e.requireFailure("auth enable", "mutual TLS")
+	// The certificate of the cluster has the common name localhost.
+	for _, command := range []string{
+		"user add root:password", "user add localhost --no-password", "role add tenant", "user grant-role localhost tenant",
+		"role grant-permission tenant --prefix readwrite /tenant/", "user grant-role root root", "auth enable",
+	} {
+		e.runCommand(command)
+	}
+	require.Equal(t, "OK\n", e.runCommand("put /tenant/key value"))
+	require.Contains(t, e.runCommand("role get tenant"), "[/tenant/, /tenant0)")
+	e.requireFailure("put /other/key value", "permission denied")
+	e.requireFailure("auth disable", "permission denied")
+	require.Equal(t, "Authentication Disabled\n", e.runCommand("--user root:password auth disable"))
 }
 
 func checkLeases(t *testing.T, e etcdctl) {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -17,6 +19,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
@@ -35,13 +38,18 @@ type server struct {
 // startServer starts a cluster and connects to a follower, if it has one, through a chain of proxyCount proxies.
 func startServer(t *testing.T, config localcluster.Config, proxyCount int) *server {
 	ctx := clustertest.NewContext(t)
+	config.ExtraFlags = append(config.ExtraFlags, "--bcrypt-cost=4")
 	cluster := clustertest.StartCluster(t, config)
+	passwordPath := filepath.Join(t.TempDir(), "password")
+	require.NoError(t, os.WriteFile(passwordPath, []byte(userPassword), 0o600))
 	leader, err := cluster.FindLeader(ctx)
 	require.NoError(t, err)
 	members := cluster.GetMembers()
 	endpoint := members[(leader.Index+1)%len(members)].ClientURL
 	for range proxyCount {
-		endpoint = clustertest.AddProxy(t, cluster, localcluster.ProxyConfig{Endpoints: []string{endpoint}}).ClientURL
+		endpoint = clustertest.AddProxy(t, cluster, localcluster.ProxyConfig{
+			Endpoints: []string{endpoint}, ExtraFlags: []string{"--user=" + auth.ProxyRole, "--password-file=" + passwordPath},
+		}).ClientURL
 	}
 	address := strings.TrimPrefix(endpoint, "http://")
 	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))

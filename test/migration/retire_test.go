@@ -103,14 +103,14 @@ func TestLeaseThatWasReportedMissingEndsAtCutover(t *testing.T) {
 	require.ErrorIs(t, err, rpctypes.ErrLeaseNotFound)
 }
 
-func TestSourceWithAuthenticationIsRefused(t *testing.T) {
+func TestSourceWithAuthenticationIsRefusedWithoutLogin(t *testing.T) {
 	f := newFixture(t, 1)
 	_, userErr := f.etcd.UserAdd(f.ctx, "root", "password")
 	_, roleErr := f.etcd.UserGrantRole(f.ctx, "root", "root")
 	_, err := f.etcd.AuthEnable(f.ctx)
 	require.NoError(t, errors.Join(userErr, roleErr, err))
-	f.requireFailure("follow", "etcdctl auth disable")
-	f.requireFailure("cutover", "etcdctl auth disable")
+	f.requireFailure("follow", "pass --user")
+	f.requireFailure("cutover", "pass --user")
 	require.EqualValues(t, 2, f.commitOperations(f.store, clientv3.OpPut("/not-migrating", "")))
 }
 

@@ -120,7 +120,7 @@ func (s *Store) ListFirstRefs(ctx context.Context, prefix string, revision int64
 func (s *Store) ReadCurrentRevision(ctx context.Context) (int64, error) {
 	ctx, cancel := s.Client.LimitContext(ctx)
 	defer cancel()
-	response, err := s.Client.Get(ctx, s.Prefix)
+	response, err := s.Client.Txn(ctx).Commit() // It is linearizable, and needs no permission for a key.
 	if err != nil {
 		return 0, err
 	}

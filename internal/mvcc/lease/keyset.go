@@ -8,17 +8,22 @@ type keySet struct {
 	// inline is a key that is not in others, or empty.
 	inline string
 	others map[string]struct{}
+	// bounds is set with others, and covers each key that has been in it.
+	bounds *keyBounds
 }
+
+type keyBounds struct{ minKey, maxKey string }
 
 // addKey takes a key that is not in the set, and returns the growth of measureMemory.
 func (s *keySet) addKey(key []byte) (addedBytes int) {
-	switch {
+	switch added := string(key); {
 	case s.inline == "" && len(key) > 0:
-		s.inline = string(key)
+		s.inline = added
 	case s.others == nil:
-		s.others, addedBytes = map[string]struct{}{string(key): {}}, keySetBytes
+		s.others, s.bounds, addedBytes = map[string]struct{}{added: {}}, &keyBounds{added, added}, keySetBytes
 	default:
-		s.others[string(key)] = struct{}{}
+		s.others[added] = struct{}{}
+		s.bounds.minKey, s.bounds.maxKey = min(s.bounds.minKey, added), max(s.bounds.maxKey, added)
 	}
 	return addedBytes + keyOverheadBytes + len(key)
 }

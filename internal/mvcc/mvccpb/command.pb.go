@@ -27,7 +27,7 @@ type CommandHeader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of the user that sent the request.
 	User []byte `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	// The revision of the users and roles at which that user was authenticated.
+	// The key_sequence of that user with which its token was signed, or zero for a certificate.
 	AuthRevision  uint64 `protobuf:"varint,2,opt,name=auth_revision,json=authRevision,proto3" json:"auth_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -7,6 +7,7 @@
 package mvccpb
 
 import (
+	accesspb "github.com/voskar-cloud/revstore/internal/auth/accesspb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -24,14 +25,16 @@ const (
 // State is what a checkpoint holds beside the storage engine's files, with one field for each owner. A member refuses
 // an unknown field at any depth, so a new one must stay absent below the cluster version that introduces it.
 type State struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Progress      *Progress              `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
-	Window        *Window                `protobuf:"bytes,2,opt,name=window,proto3" json:"window,omitempty"`
-	Policy        *Policy                `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
-	Alarms        []*Alarm               `protobuf:"bytes,4,rep,name=alarms,proto3" json:"alarms,omitempty"`
-	PutUsage      *PutUsage              `protobuf:"bytes,5,opt,name=put_usage,json=putUsage,proto3" json:"put_usage,omitempty"`
-	Leases        *Leases                `protobuf:"bytes,6,opt,name=leases,proto3" json:"leases,omitempty"`
-	Migration     *Migration             `protobuf:"bytes,7,opt,name=migration,proto3" json:"migration,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Progress  *Progress              `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
+	Window    *Window                `protobuf:"bytes,2,opt,name=window,proto3" json:"window,omitempty"`
+	Policy    *Policy                `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
+	Alarms    []*Alarm               `protobuf:"bytes,4,rep,name=alarms,proto3" json:"alarms,omitempty"`
+	PutUsage  *PutUsage              `protobuf:"bytes,5,opt,name=put_usage,json=putUsage,proto3" json:"put_usage,omitempty"`
+	Leases    *Leases                `protobuf:"bytes,6,opt,name=leases,proto3" json:"leases,omitempty"`
+	Migration *Migration             `protobuf:"bytes,7,opt,name=migration,proto3" json:"migration,omitempty"`
+	// Absent until the first change of users or roles.
+	Access        *accesspb.State `protobuf:"bytes,15,opt,name=access,proto3" json:"access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +114,13 @@ func (x *State) GetLeases() *Leases {
 func (x *State) GetMigration() *Migration {
 	if x != nil {
 		return x.Migration
+	}
+	return nil
+}
+
+func (x *State) GetAccess() *accesspb.State {
+	if x != nil {
+		return x.Access
 	}
 	return nil
 }
@@ -717,7 +727,7 @@ var File_internal_mvcc_mvccpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_mvcc_mvccpb_state_proto_rawDesc = "" +
 	"\n" +
-	" internal/mvcc/mvccpb/state.proto\x12\rrevstore.mvcc\"\xe5\x02\n" +
+	" internal/mvcc/mvccpb/state.proto\x12\rrevstore.mvcc\x1a#internal/auth/accesspb/access.proto\"\x95\x03\n" +
 	"\x05State\x123\n" +
 	"\bprogress\x18\x01 \x01(\v2\x17.revstore.mvcc.ProgressR\bprogress\x12-\n" +
 	"\x06window\x18\x02 \x01(\v2\x15.revstore.mvcc.WindowR\x06window\x12-\n" +
@@ -725,7 +735,8 @@ const file_internal_mvcc_mvccpb_state_proto_rawDesc = "" +
 	"\x06alarms\x18\x04 \x03(\v2\x14.revstore.mvcc.AlarmR\x06alarms\x124\n" +
 	"\tput_usage\x18\x05 \x01(\v2\x17.revstore.mvcc.PutUsageR\bputUsage\x12-\n" +
 	"\x06leases\x18\x06 \x01(\v2\x15.revstore.mvcc.LeasesR\x06leases\x126\n" +
-	"\tmigration\x18\a \x01(\v2\x18.revstore.mvcc.MigrationR\tmigration\"\x97\x02\n" +
+	"\tmigration\x18\a \x01(\v2\x18.revstore.mvcc.MigrationR\tmigration\x12.\n" +
+	"\x06access\x18\x0f \x01(\v2\x16.revstore.access.StateR\x06access\"\x97\x02\n" +
 	"\bProgress\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12*\n" +
 	"\x11commit_unix_nanos\x18\x02 \x01(\x03R\x0fcommitUnixNanos\x12\x1f\n" +
@@ -791,15 +802,16 @@ func file_internal_mvcc_mvccpb_state_proto_rawDescGZIP() []byte {
 
 var file_internal_mvcc_mvccpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_mvcc_mvccpb_state_proto_goTypes = []any{
-	(*State)(nil),     // 0: revstore.mvcc.State
-	(*Progress)(nil),  // 1: revstore.mvcc.Progress
-	(*Window)(nil),    // 2: revstore.mvcc.Window
-	(*TimeMark)(nil),  // 3: revstore.mvcc.TimeMark
-	(*Policy)(nil),    // 4: revstore.mvcc.Policy
-	(*Alarm)(nil),     // 5: revstore.mvcc.Alarm
-	(*PutUsage)(nil),  // 6: revstore.mvcc.PutUsage
-	(*Leases)(nil),    // 7: revstore.mvcc.Leases
-	(*Migration)(nil), // 8: revstore.mvcc.Migration
+	(*State)(nil),          // 0: revstore.mvcc.State
+	(*Progress)(nil),       // 1: revstore.mvcc.Progress
+	(*Window)(nil),         // 2: revstore.mvcc.Window
+	(*TimeMark)(nil),       // 3: revstore.mvcc.TimeMark
+	(*Policy)(nil),         // 4: revstore.mvcc.Policy
+	(*Alarm)(nil),          // 5: revstore.mvcc.Alarm
+	(*PutUsage)(nil),       // 6: revstore.mvcc.PutUsage
+	(*Leases)(nil),         // 7: revstore.mvcc.Leases
+	(*Migration)(nil),      // 8: revstore.mvcc.Migration
+	(*accesspb.State)(nil), // 9: revstore.access.State
 }
 var file_internal_mvcc_mvccpb_state_proto_depIdxs = []int32{
 	1, // 0: revstore.mvcc.State.progress:type_name -> revstore.mvcc.Progress
@@ -809,12 +821,13 @@ var file_internal_mvcc_mvccpb_state_proto_depIdxs = []int32{
 	6, // 4: revstore.mvcc.State.put_usage:type_name -> revstore.mvcc.PutUsage
 	7, // 5: revstore.mvcc.State.leases:type_name -> revstore.mvcc.Leases
 	8, // 6: revstore.mvcc.State.migration:type_name -> revstore.mvcc.Migration
-	3, // 7: revstore.mvcc.Window.marks:type_name -> revstore.mvcc.TimeMark
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	9, // 7: revstore.mvcc.State.access:type_name -> revstore.access.State
+	3, // 8: revstore.mvcc.Window.marks:type_name -> revstore.mvcc.TimeMark
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_mvcc_mvccpb_state_proto_init() }
