@@ -6,6 +6,7 @@ RUN go mod download
 COPY api api
 COPY client client
 COPY cmd cmd
+COPY deploy deploy
 COPY internal internal
 # kubeadm's manifest runs the command "etcd".
 RUN CGO_ENABLED=0 go build -trimpath -o /output/ ./cmd/revstore ./cmd/revctl && ln -s revstore /output/etcd

@@ -120,6 +120,7 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newRestoreCommand(), a.newUndeleteCommand(), a.newPutCommand(), a.newDeleteCommand(),
 		a.newStatusCommand(), a.newMemberCommand(), a.newPurgeCommand(), a.newSnapshotCommand(), a.newImportCommand(),
 		a.newExportCommand(), a.newMigrateCommand(), a.newClusterVersionCommand(), a.newDoctorCommand(),
+		a.newKubeadmCommand(),
 	)
 	return root
 }

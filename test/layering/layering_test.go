@@ -48,7 +48,7 @@ func readRowIndexes(t *testing.T) map[string]int {
 }
 
 // readImports maps each package to the packages that it imports, each with one importing file. It covers every build
-// constraint, and omits tests and the generated packages under api/.
+// constraint, and omits tests, the generated packages under api/, and the embedded manifests.
 func readImports(t *testing.T) map[string]map[string]string {
 	imports := map[string]map[string]string{}
 	addFile := func(filePath string, _ fs.DirEntry, err error) error {
@@ -65,7 +65,7 @@ func readImports(t *testing.T) map[string]map[string]string {
 		}
 		for _, spec := range file.Imports {
 			importPath, isInModule := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), modulePrefix)
-			if isInModule && !strings.HasPrefix(importPath, "api/") {
+			if isInModule && !strings.HasPrefix(importPath, "api/") && importPath != "deploy" {
 				imports[name][getTopLevelName(importPath)] = filePath
 			}
 		}

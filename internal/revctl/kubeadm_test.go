@@ -1,0 +1,29 @@
+package revctl_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// test/kubeadm runs the printed steps.
+func TestKubeadmValidatesFlags(t *testing.T) {
+	const valid = "--nodes CP1=10.0.0.7,cp2=[fd00::2] --image-repository host:5000/store/ "
+	result := runCommand(t, nil, strings.Fields("kubeadm migrate "+valid)...)
+	require.Contains(t, result.stdout, "--initial-cluster=cp1=https://10.0.0.7:2480,cp2=https://[fd00::2]:2480\n")
+	require.Contains(t, result.stdout, "image: host:5000/store/etcd:100.0.0\n")
+	require.NotContains(t, result.stdout, "10.0.0.1")
+	for arguments, expected := range map[string]string{
+		"migrate --image-repository r":                           "expected every control plane node",
+		"migrate --nodes cp1=10.0.0.1":                           "--image-repository is",
+		"migrate " + valid + "--nodes cp3=10.0.0.3:2379":         "without a port",
+		"migrate " + valid + "--nodes cp3=10.0.0.7":              "repeats",
+		"migrate " + valid + "--data-dir /var/lib/etcd/":         "outside --etcd-data-dir",
+		"migrate " + valid + "--data-dir /var/$HOME":             "expected an absolute path",
+		"restore " + valid + "revstore.backup":                   "expected an absolute path",
+		"restore " + valid + "/var/lib/revstore/revstore.backup": "outside --data-dir",
+	} {
+		require.Contains(t, runCommand(t, nil, strings.Fields("kubeadm "+arguments)...).stderr, expected)
+	}
+}
