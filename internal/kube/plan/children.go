@@ -188,7 +188,7 @@ func (p *Planner) completeStep(step *Step) {
 	}
 	step.MayLoseOwners = step.MayLoseOwners || step.survivesSourceOwners()
 	for _, parent := range deleted.Parents {
-		if parent.IsOwner() && !parent.IsOwnerOf(step.Source) {
+		if parent.IsOwner() && len(step.Source.ListOwners()) > 0 && !parent.IsOwnerOf(step.Source) {
 			step.LaterOwners = append(step.LaterOwners, parent.Incarnation)
 		}
 	}
