@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/voskar-cloud/revstore/internal/kube"
@@ -21,20 +22,18 @@ type cascadeFinder struct {
 // evaluation of a step only sees whether its own parents are terminating.
 func (p *Plan) refuseCreationsInCascade(ctx context.Context, steps []*plan.Step) error {
 	finder, isRefused := cascadeFinder{p.newEvaluation(), map[string]bool{}}, false
-	creations := slices.DeleteFunc(slices.Clone(steps), func(step *plan.Step) bool {
-		return step.Action != kube.ActionCreate
-	})
-	for _, step := range creations {
-		finder.Written[step.Key], finder.live[step.Key] = step, nil
+	for _, step := range steps {
+		switch step.Action {
+		case kube.ActionCreate:
+			finder.Written[step.Key], finder.live[step.Key] = step, nil
+		case kube.ActionDelete:
+			finder.isPending[step.Key] = true
+		}
 	}
-	for _, step := range creations {
-		// The step removes its references to absent and terminating owners.
-		owners := slices.DeleteFunc(slices.Clone(step.Source.ListOwners()), func(owner metav1.OwnerReference) bool {
-			return finder.FindOwnerUID(ctx, finder.FindOwnerKey(ctx, step.Ref, owner), owner.UID) == ""
-		})
-		if finder.hasPendingParents(ctx, step.Ref, owners) {
-			step.SetFinalAction(kube.ActionConflict, "the garbage collector is about to delete its owner, Namespace "+
-				"or CRD; repeat the command when that is gone, or undelete the ancestor that was deleted first")
+	for _, step := range steps {
+		if step.Action == kube.ActionCreate && finder.isCreatedInCascade(ctx, step) {
+			step.SetFinalAction(kube.ActionConflict, "its owner, claim, Namespace or CRD is about to be deleted; "+
+				"repeat the command when that is gone, or undelete the ancestor that was deleted first")
 			isRefused = true
 		}
 	}
@@ -42,6 +41,29 @@ func (p *Plan) refuseCreationsInCascade(ctx context.Context, steps []*plan.Step)
 		return finder.Err
 	}
 	return p.evaluateAgain(ctx, steps)
+}
+
+func (f cascadeFinder) isCreatedInCascade(ctx context.Context, step *plan.Step) bool {
+	if step.Ref.Path == kube.PathVolumes {
+		spec := kube.ConvertEntry[corev1.PersistentVolume](step.Source).Spec
+		if claim := spec.ClaimRef; claim != nil &&
+			spec.PersistentVolumeReclaimPolicy != corev1.PersistentVolumeReclaimRetain {
+			claimRef := kube.Ref{
+				Prefix:    step.Ref.Prefix,
+				Path:      kube.PathClaims,
+				Namespace: claim.Namespace,
+				Name:      claim.Name,
+			}
+			if f.isDeletionPending(ctx, claimRef.GetKey()) {
+				return true
+			}
+		}
+	}
+	// The step removes its references to absent and terminating owners.
+	owners := slices.DeleteFunc(slices.Clone(step.Source.ListOwners()), func(owner metav1.OwnerReference) bool {
+		return f.FindOwnerUID(ctx, f.FindOwnerKey(ctx, step.Ref, owner), owner.UID) == ""
+	})
+	return f.hasPendingParents(ctx, step.Ref, owners)
 }
 
 // hasPendingParents reports whether the deletion of a container of ref is pending, or that of all its owners.

@@ -68,15 +68,17 @@ func (g *Graph) listOwners(object *Incarnation) (links []Link) {
 
 // isCollectedAt reports whether the garbage collector deleted the object's dependents at revision.
 func (i *Incarnation) isCollectedAt(revision int64) bool {
-	return i.IsRemovedAt(revision) || i.IsDeletedAt(revision) && !i.OrphansDependents()
+	return i.IsRemovedAt(revision) || i.IsDeletedAt(revision) && !hasOrphanFinalizer(i.GetVersionAt(revision))
 }
 
 // OrphansDependents reports whether the object was deleted with the propagation policy Orphan.
 func (i *Incarnation) OrphansDependents() bool {
-	return slices.ContainsFunc(i.Versions, func(version *kube.Entry) bool {
-		return version.IsTerminating() &&
-			slices.Contains(version.Object.Metadata.GetFinalizers(), metav1.FinalizerOrphanDependents)
-	})
+	return slices.ContainsFunc(i.Versions, hasOrphanFinalizer)
+}
+
+func hasOrphanFinalizer(version *kube.Entry) bool {
+	return version.IsTerminating() &&
+		slices.Contains(version.Object.Metadata.GetFinalizers(), metav1.FinalizerOrphanDependents)
 }
 
 // classifyDeletion sets IsCascaded and BaseRevision. firstPrunes holds the first revision in which each restore pruned

@@ -187,7 +187,7 @@ func (a *jobAdapter) linkPods(p *plan.Planner, job *plan.Step) {
 			if job.CountedOrphans = append(job.CountedOrphans, pod.GetLastVersion()); step != nil {
 				step.CountingJob = job
 			}
-		case step != nil && step.Deleted == pod && isCountingPods(job.Source):
+		case step != nil && step.Deleted == pod && isCountingPods(job.StatusSource):
 			step.SetFinalAction(kube.ActionSkip, "%s has counted its result, and would count it again", job.Ref)
 		}
 	}

@@ -169,10 +169,10 @@ func (p *Planner) completeStep(step *Step) {
 		if step.SetFinalAction(kube.ActionSkip, "%s", step.omission); step.Ref.IsData() && step.isDisplaced {
 			step.Rule = RuleOmission
 		}
-		// The newer object that has the name is pruned as if the name had been unused.
-		if p.Request.Prune && step.IsSelected && !step.IsNamed && p.isNameTaken(step) &&
-			len(p.Request.Filter.Labels) == 0 {
-			p.SetStep(&Step{Key: step.Key, Rule: RuleRestore, IsSelected: true, ReadRevision: p.Request.Revision})
+		// A prune of the newer object would free the name, and so change the plan for the older one's children.
+		if holder := p.Graph.FindLive(step.Key); p.Request.Prune && step.IsSelected && p.isNameTaken(step) &&
+			kube.FindEntryExclusion(step.Ref, holder.GetLastVersion()) == "" {
+			step.SetFinalAction(kube.ActionConflict, "%s; delete that one first, or exclude it", reasonNameTaken)
 		}
 	}
 	if step.IsFinal || !step.IsAbsent() || step.Source.GetObject() == nil {

@@ -128,6 +128,8 @@ func (s *Step) takesPrecedenceOver(other *Step) bool {
 	return s.isWritten() && other.Deleted.IsReplacementOf(s.Deleted)
 }
 
+const reasonNameTaken = "the name now belongs to another object (a different UID)"
+
 // checkHolder opens a choice if a child among rivals needs the name of the live object holder. The evaluation handles a
 // selected object, and a holder that is terminating.
 func (p *Planner) checkHolder(rivals []*Step, holder *graph.Incarnation) {
@@ -136,16 +138,15 @@ func (p *Planner) checkHolder(rivals []*Step, holder *graph.Incarnation) {
 	if index < 0 || holder.DeletionRevision != 0 || holder.UID == "" || rivals[index].Deleted.UID == "" {
 		return
 	}
-	const reason = "the name now belongs to another object (a different UID)"
 	if child := rivals[index]; !p.Request.SkipConflicts {
 		p.steps[child.Key] = child
 		child.setFinalChoice(&Choice{
 			Kind: ChoiceName,
-			Reason: fmt.Sprintf("%s; delete that one first to get the one that was deleted in revision %d", reason,
-				child.Deleted.DeletionRevision),
+			Reason: fmt.Sprintf("%s; delete that one first to get the one that was deleted in revision %d",
+				reasonNameTaken, child.Deleted.DeletionRevision),
 		})
 	} else {
-		child.displace(reason)
+		child.displace(reasonNameTaken)
 	}
 }
 

@@ -77,7 +77,8 @@ func (s *scanner) readCascades(ctx context.Context, roots []*graph.Incarnation) 
 			baseRevision = min(baseRevision, root.BaseRevision)
 		}
 		changes := s.readLaterDeletions(ctx, scope, roots, baseRevision)
-		s.readReplacedVersions(ctx, scope, roots, changes)
+		s.cascades = append(s.cascades, cascade{scope, changes})
+		s.readReplacedVersions(ctx, cascade{scope, changes}, roots, true)
 		s.readEarlierDeletions(ctx, *scope, roots, baseRevision)
 		s.readLiveObjects(ctx, *scope)
 		if s.err != nil {
@@ -149,17 +150,24 @@ func (s *scanner) readLaterDeletions(
 	return changes
 }
 
-// readReplacedVersions reads the versions in scope that changes have updated, and that were current at the base
-// revision of one of roots, or just before its deletion or removal.
+// cascade holds the changes in scope since the first base revision of its roots.
+type cascade struct {
+	scope   *Scope
+	changes []change
+}
+
+// readReplacedVersions reads the versions that listed has updated, and that were current at the base revision of one of
+// roots, or just before its deletion or removal.
 func (s *scanner) readReplacedVersions(
 	ctx context.Context,
-	scope *Scope,
+	listed cascade,
 	roots []*graph.Incarnation,
-	changes []change,
+	includesPods bool,
 ) {
+	scope, changes := listed.scope, listed.changes
 	var revisions []int64
 	for _, root := range roots {
-		if !isControlledPod(root.Ref, root.GetLastVersion()) {
+		if root.IsRemoved() && !isControlledPod(root.Ref, root.GetLastVersion()) {
 			revisions = append(revisions, root.BaseRevision, root.DeletionRevision-1, root.Removal.Revision-1)
 		}
 	}
@@ -172,15 +180,21 @@ func (s *scanner) readReplacedVersions(
 		if !change.isUpdate || index == len(revisions) || revisions[index] >= change.Revision {
 			continue
 		}
-		if ref := kube.ParseKey(scope.Prefix, change.Key); ref.Path != kube.PathEvents && scope.containsRef(ref) {
+		ref := kube.ParseKey(scope.Prefix, change.Key)
+		if ref.Path != kube.PathEvents && (includesPods || ref.Path != kube.PathPods) && scope.containsRef(ref) {
 			reads = append(reads, change.getReplacedVersion())
 		}
 	}
 	s.executeReads(ctx, reads)
 }
 
-// readBaseValues reads the base value of the data among objects that was written during its cascade.
+// readBaseValues reads the base values of objects that were written during their cascade, and the versions that may
+// have referred to them at their deletion. Most updates during a cascade are those of Pods, which keep their
+// references.
 func (s *scanner) readBaseValues(ctx context.Context, objects []*graph.Incarnation) {
+	for _, listed := range s.cascades {
+		s.readReplacedVersions(ctx, listed, objects, false)
+	}
 	var reads []read
 	for _, object := range objects {
 		revision := object.GetBaseValueRevision()

@@ -47,6 +47,8 @@ type scanner struct {
 	resources map[definitionList][]*kube.Resource
 	// selected is the last list of changes that readSelection has made.
 	selected listing
+	// cascades holds the lists of changes that readCascades has made.
+	cascades []cascade
 	// err is the first failed read. Later reads do nothing.
 	err error
 }
