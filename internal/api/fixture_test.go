@@ -55,6 +55,8 @@ type localBackend struct {
 	beforeCommit atomic.Pointer[func()]
 	// lastCaller is that of the last QueueProposal.
 	lastCaller atomic.Pointer[status.Caller]
+	// executionCount counts the commands that have reached Execute, directly or through QueueProposal.
+	executionCount atomic.Int64
 	// dropsProposals leaves the commands of QueueProposal without a result.
 	dropsProposals atomic.Bool
 	// isLeaderUnreachable makes the member behave as if it had no leader, although it reports one.
@@ -102,6 +104,7 @@ func (b *localBackend) WaitForReadIndex(ctx context.Context) error {
 }
 
 func (b *localBackend) Execute(ctx context.Context, command []byte) (mvcc.Result, error) {
+	b.executionCount.Add(1)
 	if b.refusesWithoutLeader.Load() {
 		return mvcc.Result{}, rpctypes.ErrGRPCNoLeader
 	}

@@ -105,10 +105,14 @@ func TestGatewayCallsOfOneConnectionKeepItsIdentity(t *testing.T) {
 func TestGatewayConnectionsDoNotShareLimitOnConcurrentCalls(t *testing.T) {
 	const maxCallCount = 2
 	server := startTestServer(t, api.Config{Tuning: api.Tuning{ConnectionOptions: grpcserver.ConnectionOptions{MaxCallCount: maxCallCount}}})
-	server.backend.dropsProposals.Store(true)
+	// A busy connection does not propose inline, so the calls are held and counted where both paths meet.
+	server.backend.commitMutex.Lock()
+	defer server.backend.commitMutex.Unlock()
+	initialCount := server.backend.executionCount.Load()
 	for range 2 * maxCallCount {
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v3/kv/put", strings.NewReader(`{"key":"YQ=="}`))
 		go server.Gateway.ServeHTTP(httptest.NewRecorder(), request)
 	}
-	require.Eventually(t, func() bool { return server.backend.queuedProposalCount.Load() == 2*maxCallCount }, testTimeout, time.Millisecond)
+	areAllHeld := func() bool { return server.backend.executionCount.Load()-initialCount == 2*maxCallCount }
+	require.Eventually(t, areAllHeld, testTimeout, time.Millisecond)
 }
