@@ -99,19 +99,6 @@ type DeltaEvent struct {
 	prepared *kv.Event
 }
 
-// ParseDeltaEvent decodes the fields of an event. Nothing refers to encoded.
-func ParseDeltaEvent(encoded []byte) (*DeltaEvent, error) {
-	event := &DeltaEvent{}
-	err := proto.Unmarshal(encoded, &event.Event)
-	if err == nil && (len(event.Key) == 0 || event.ModRevision <= 0) {
-		err = errors.New("it has no key or no revision")
-	}
-	if err != nil {
-		return nil, fmt.Errorf("parse event: %w", err)
-	}
-	return event, nil
-}
-
 // PrepareEvent does the work of the next BuildEvent in advance, if that receives the same version. It returns the zero
 // value if the event does not continue held, as when its key has an earlier event that is not applied yet.
 func (e *DeltaEvent) PrepareEvent(held *kv.KeyValue) kv.Event {
