@@ -101,6 +101,14 @@ func newRecentEvent(event *kv.Event) *recentEvent {
 	return recent
 }
 
+// adoptRecentEvent is newRecentEvent for values that share no buffer with other events. The delta of a received event
+// would retain its compressed previous value.
+func adoptRecentEvent(event *kv.Event) *recentEvent {
+	recent := &recentEvent{Event: *event}
+	recent.Delta = slices.Clone(event.Delta)
+	return recent
+}
+
 // clonePair copies both arguments with one allocation.
 func clonePair(first, second []byte) (firstClone, secondClone []byte) {
 	buffer := slices.Concat(first, second)

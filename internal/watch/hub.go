@@ -152,22 +152,26 @@ func (h *Hub) skipOmittedEvents() {
 // Publish announces that the store is at revision. If changes lacks a revision, all watchers read it from storage.
 // Publish may retain the byte slices of the events, and is called from one goroutine at a time.
 func (h *Hub) Publish(changes []kv.Change, revision, oldestWatchRevision kv.Revision) {
-	h.publishChanges(changes, revision, oldestWatchRevision, h.skipTo)
+	h.publishChanges(changes, revision, oldestWatchRevision, h.skipTo, newRecentEvent)
 }
 
 // PublishWatched is Publish for a store that receives only the changes of the watched ranges. A revision that changes
-// lacks has no event for any watcher.
+// lacks has no event for any watcher. The values are not copied, so none may be part of a buffer with other events.
 func (h *Hub) PublishWatched(changes []kv.Change, revision, oldestWatchRevision kv.Revision) {
-	h.publishChanges(changes, revision, oldestWatchRevision, func(revision kv.Revision) { h.revision = revision })
+	skipTo := func(revision kv.Revision) { h.revision = revision }
+	h.publishChanges(changes, revision, oldestWatchRevision, skipTo, adoptRecentEvent)
 }
 
-func (h *Hub) publishChanges(changes []kv.Change, revision, oldestWatchRevision kv.Revision, skipTo func(kv.Revision)) {
+func (h *Hub) publishChanges(
+	changes []kv.Change, revision, oldestWatchRevision kv.Revision,
+	skipTo func(kv.Revision), retainEvent func(*kv.Event) *recentEvent,
+) {
 	h.mutex.Lock()
 	for index := range changes {
 		change := &changes[index]
 		skipTo(change.Revision - 1)
 		for eventIndex := range change.Events {
-			h.appendEvent(&change.Events[eventIndex])
+			h.appendEvent(&change.Events[eventIndex], retainEvent)
 		}
 		h.revision = change.Revision
 	}
@@ -213,11 +217,11 @@ func (h *Hub) getRevision() kv.Revision {
 	return h.revision
 }
 
-func (h *Hub) appendEvent(event *kv.Event) {
+func (h *Hub) appendEvent(event *kv.Event, retainEvent func(*kv.Event) *recentEvent) {
 	var recent *recentEvent
 	h.feeds.visitContaining(event.Current.Key, func(feed *feed) {
 		if recent == nil {
-			recent = newRecentEvent(event)
+			recent = retainEvent(event)
 		}
 		feed.appendEvent(recent)
 		h.evictionQueue = append(h.evictionQueue, feedReference{feed: feed, sizeBytes: referenceBytes})
