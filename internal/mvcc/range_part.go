@@ -12,24 +12,25 @@ const MaxScanPartBytes = 2 * streamChunkBytes
 
 // ScanPart is a later chunk of a Scan, which can be read concurrently with the chunks before it.
 type ScanPart struct {
-	// scan is a copy whose range ends with the part, and whose Limit is a prediction.
-	scan   Scan
-	output rangeOutput
+	// scan is a copy whose range ends with the part. laterKeyCount predicts the keys of the Scan that follow it.
+	scan          Scan
+	laterKeyCount int64
+	output        rangeOutput
 }
 
 // PlanPart returns the part that follows previous, or that starts at the next key if previous is nil. It returns nil
 // for the last chunk, and if the engine cannot divide a range. It requires a VisitChunk that has reported more keys.
 func (s *Scan) PlanPart(previous *ScanPart) *ScanPart {
-	part, keyCount := &ScanPart{scan: *s}, int64(max(1, streamChunkBytes/s.meanKeyBytes))
+	part, keyCount := &ScanPart{scan: *s, laterKeyCount: s.query.Limit}, int64(max(1, streamChunkBytes/s.meanKeyBytes))
 	query := &part.scan.query
 	if previous != nil {
-		query.Keys.Start, query.Limit = previous.scan.query.Keys.End, previous.scan.query.Limit
+		query.Keys.Start, part.laterKeyCount = previous.scan.query.Keys.End, previous.laterKeyCount
 	}
-	query.Limit -= keyCount
+	part.laterKeyCount -= keyCount
 	view := s.store.acquireView()
 	defer view.Release()
 	splitter, isSplitter := view.engineView.(storage.KeySplitter)
-	if !isSplitter || query.Limit <= 0 {
+	if !isSplitter || part.laterKeyCount <= 0 {
 		return nil
 	}
 	end := splitter.FindSplitKey(query.Keys.Start, keyCount)
@@ -49,7 +50,7 @@ func (p *ScanPart) VisitKeys(budget Budget, visit func(*kv.KeyValue)) error {
 	if err != nil {
 		return err
 	}
-	p.output, query.Limit = rangeOutput{request: p.scan.request, budget: budget, visit: visit}, 0
+	p.output = rangeOutput{request: p.scan.request, budget: budget, visit: visit}
 	err = view.newMeteredReader(budget).ScanKeys(query, func(version *kv.KeyValue) bool {
 		if p.output.addKey(version) && p.output.sizeBytes > MaxScanPartBytes {
 			p.output.err = ErrBudgetExceeded
