@@ -155,12 +155,13 @@ func (l *Load) openEngine(keyCount int64) error {
 }
 
 func (l *Load) copyKeys(ctx context.Context, request *pb.RangeRequest) error {
+	loader := l.engine.StartLoad()
 	_, err := l.cache.config.Source.ScanRange(ctx, request, func(versions []*mvccpb.KeyValue) error {
 		converted := make([]kv.KeyValue, len(versions))
 		for index, version := range versions {
 			converted[index] = wire.ConvertKeyValue(version)
 		}
-		err := l.engine.LoadVersions(converted)
+		err := loader.AddVersions(converted)
 		if err != nil {
 			return err
 		}
@@ -170,7 +171,7 @@ func (l *Load) copyKeys(ctx context.Context, request *pb.RangeRequest) error {
 		return err
 	}
 	l.baseRevision.Store(int64(l.revision))
-	return l.engine.FinishLoad(l.revision)
+	return loader.FinishLoad(l.revision)
 }
 
 // finishStep writes what was appended, and checks that the load may continue.

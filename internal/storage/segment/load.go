@@ -17,72 +17,116 @@ var loadEncoders = sync.Pool{New: func() any {
 	return encoder
 }}
 
-// LoadVersions adds keys to the base state of a new engine. They must be in ascending order, also across calls, but can
-// have any revisions: the log is searched only above the base. Until FinishLoad, the engine must not be read or
-// checkpointed. It retains no argument.
-func (w *writer) LoadVersions(versions []kv.KeyValue) (err error) {
-	keys, heads := make([][]byte, len(versions)), make([]index.Head, 0, len(versions))
-	for position := range versions {
-		keys[position] = versions[position].Key
+// BaseLoader writes the base state of a new engine, in place of its writer. Until FinishLoad, the engine must not be
+// read or checkpointed. A load that is abandoned needs no cleanup.
+type BaseLoader struct {
+	writer *writer
+	// indexes is used only with dictionary, because batches of two dictionaries can be encoded at once.
+	dictionary *record.Dictionary
+	indexes    *dictionaryIndexCache
+	// pending is being encoded, or is nil.
+	pending *loadBatch
+}
+
+// loadBatch is a sequence of versions, whose records workers encode without accessing the engine.
+type loadBatch struct {
+	versions   []kv.KeyValue
+	records    []record.Record
+	dictionary *record.Dictionary
+	workers    *workerGroup
+}
+
+// StartLoad returns the loader of an engine without records.
+func (e *Engine) StartLoad() *BaseLoader { return &BaseLoader{writer: &e.writer} }
+
+// AddVersions starts to encode versions, and appends those of the last call. The keys must be in ascending order, also
+// across calls, but can have any revisions: the log is searched only above the base. It retains versions.
+func (l *BaseLoader) AddVersions(versions []kv.KeyValue) error {
+	previous := l.pending
+	l.pending = l.startBatch(versions)
+	return l.appendBatch(previous)
+}
+
+// FinishLoad makes revision, which no loaded version exceeds, the current and the base revision.
+func (l *BaseLoader) FinishLoad(revision kv.Revision) error {
+	w, err := l.writer, l.AddVersions(nil)
+	if err != nil {
+		return err
 	}
-	for err == nil && len(heads) < len(versions) {
-		heads, err = w.appendVersions(heads, versions[len(heads):])
-	}
-	if err == nil {
-		err = w.tree.AppendKeys(keys, heads)
-		w.keys = w.tree.Snapshot
-	}
+	w.log.Header, w.isRevisionEmpty = kv.RevisionHeader{Revision: revision}, true
+	err = w.finishRevision()
+	w.SetBaseRevision(revision, false)
 	return err
 }
 
-// appendVersions appends the records of versions to the log and their heads to heads, until the dictionary changes.
-// Workers encode the later versions meanwhile.
-func (w *writer) appendVersions(heads []index.Head, versions []kv.KeyValue) ([]index.Head, error) {
-	records, dictionary := make([]record.Record, len(versions)), w.getDictionary()
-	group := startWorkers(w.countWorkers(len(versions)), len(versions), func(start, end int) error {
-		w.encodeVersions(records[start:end], versions[start:end], dictionary)
+// startBatch returns nil if versions is empty.
+func (l *BaseLoader) startBatch(versions []kv.KeyValue) *loadBatch {
+	if len(versions) == 0 {
+		return nil
+	}
+	if dictionary := l.writer.getDictionary(); dictionary != l.dictionary {
+		l.dictionary, l.indexes = dictionary, new(dictionaryIndexCache)
+	}
+	batch := &loadBatch{versions: versions, records: make([]record.Record, len(versions)), dictionary: l.dictionary}
+	indexes := l.indexes
+	batch.workers = startWorkers(l.writer.countWorkers(len(versions)), len(versions), func(start, end int) error {
+		batch.encodeVersions(start, end, indexes)
 		return nil
 	})
-	defer group.stopWorkers()
-	for claimIndex := range group.claims {
-		err := group.waitForClaim(claimIndex)
-		if err != nil {
-			return nil, err
-		}
-		for position := group.claims[claimIndex].start; position < group.claims[claimIndex].end; position++ {
-			added := &records[position]
-			added.Address, w.log.Header = w.log.End, added.RevisionHeader
-			heads, err = append(heads, index.NewHead(added)), w.appendRecord(added)
-			w.usage.addRecord(added.Kind, added.GetKeyBytes())
-			if err != nil || w.getDictionary() != dictionary {
-				return heads, err
-			}
-		}
-	}
-	return heads, nil
+	return batch
 }
 
-// encodeVersions sets each of records, except its address, to the creation of the version with the same index.
-func (w *writer) encodeVersions(records []record.Record, versions []kv.KeyValue, dictionary *record.Dictionary) {
+// encodeVersions sets the records in [start, end), except their addresses, to the creations of their versions.
+func (b *loadBatch) encodeVersions(start, end int, indexes *dictionaryIndexCache) {
 	encoder := loadEncoders.Get().(*valueEncoder)
 	defer loadEncoders.Put(encoder)
-	encoder.indexes = w.encoder.indexes
-	for position := range records {
-		added, version := &records[position], &versions[position]
+	encoder.indexes = indexes
+	for position := start; position < end; position++ {
+		added, version := &b.records[position], &b.versions[position]
 		*added = record.Record{
 			RevisionHeader: kv.RevisionHeader{Revision: version.ModRevision}, Kind: record.Create,
 			CreateRevision: version.CreateRevision, Version: version.Version, Lease: version.Lease,
 		}
-		added.SetKey(version.Key, dictionary)
+		added.SetKey(version.Key, b.dictionary)
 		encoder.encodeValue(added, version.Value)
 		added.Payload = encoder.detachPayload(added.Payload)
 	}
 }
 
-// FinishLoad makes revision, which no loaded version exceeds, the current and the base revision.
-func (w *writer) FinishLoad(revision kv.Revision) error {
-	w.log.Header, w.isRevisionEmpty = kv.RevisionHeader{Revision: revision}, true
-	err := w.finishRevision()
-	w.SetBaseRevision(revision, false)
-	return err
+// appendBatch adds batch, which may be nil, to the log and the index.
+func (l *BaseLoader) appendBatch(batch *loadBatch) error {
+	for w := l.writer; batch != nil; {
+		keys, heads, err := batch.appendRecords(w)
+		if err == nil {
+			err = w.tree.AppendKeys(keys, heads)
+		}
+		if err != nil {
+			return err
+		}
+		w.keys, batch = w.tree.Snapshot, l.startBatch(batch.versions[len(keys):])
+	}
+	return nil
+}
+
+// appendRecords appends the records to the log for as long as that has their dictionary.
+func (b *loadBatch) appendRecords(w *writer) (keys [][]byte, heads []index.Head, err error) {
+	defer b.workers.stopWorkers()
+	keys, heads = make([][]byte, 0, len(b.records)), make([]index.Head, 0, len(b.records))
+	for claimIndex := range b.workers.claims {
+		err = b.workers.waitForClaim(claimIndex)
+		for len(keys) < b.workers.claims[claimIndex].end {
+			if err != nil || w.getDictionary() != b.dictionary {
+				return keys, heads, err
+			}
+			added := &b.records[len(keys)]
+			added.Address, w.log.Header = w.log.End, added.RevisionHeader
+			keys, heads = append(keys, b.versions[len(keys)].Key), append(heads, index.NewHead(added))
+			w.usage.addRecord(added.Kind, added.GetKeyBytes())
+			err = w.appendRecord(added)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	return keys, heads, nil
 }

@@ -31,10 +31,11 @@ func TestLoadedVersionsAreReadBackAcrossDictionaryChanges(t *testing.T) {
 			Lease: kv.LeaseID(number % 2),
 		}
 	}
+	loader := engine.StartLoad()
 	for versions := range slices.Chunk(expected, 900) {
-		require.NoError(t, engine.LoadVersions(versions))
+		require.NoError(t, loader.AddVersions(versions))
 	}
-	require.NoError(t, engine.FinishLoad(baseRevision))
+	require.NoError(t, loader.FinishLoad(baseRevision))
 	require.NoError(t, engine.Publish())
 	view, visitedCount := engine.AcquireView(), 0
 	defer view.Release()
