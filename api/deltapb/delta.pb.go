@@ -612,8 +612,10 @@ type ServerState struct {
 	ProbeId uint64 `protobuf:"varint,12,opt,name=probe_id,json=probeId,proto3" json:"probe_id,omitempty"`
 	// The argument of the last Compact, or zero. The etcd API hides Kubernetes Secrets below it.
 	CompactRevision int64 `protobuf:"varint,11,opt,name=compact_revision,json=compactRevision,proto3" json:"compact_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A random id of 8 bytes for each proxy between the client and the member. A proxy refuses a server that lists its own.
+	ProxyPath     []byte `protobuf:"bytes,13,opt,name=proxy_path,json=proxyPath,proto3" json:"proxy_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerState) Reset() {
@@ -728,6 +730,13 @@ func (x *ServerState) GetCompactRevision() int64 {
 		return x.CompactRevision
 	}
 	return 0
+}
+
+func (x *ServerState) GetProxyPath() []byte {
+	if x != nil {
+		return x.ProxyPath
+	}
+	return nil
 }
 
 type ReadEventsRequest struct {
@@ -1154,7 +1163,7 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\fOmittedRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12%\n" +
-	"\x0efirst_revision\x18\x03 \x01(\x03R\rfirstRevision\"\xcf\x03\n" +
+	"\x0efirst_revision\x18\x03 \x01(\x03R\rfirstRevision\"\xee\x03\n" +
 	"\vServerState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1b\n" +
@@ -1169,7 +1178,9 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\x11midpoint_revision\x18\n" +
 	" \x01(\x03R\x10midpointRevision\x12\x19\n" +
 	"\bprobe_id\x18\f \x01(\x04R\aprobeId\x12)\n" +
-	"\x10compact_revision\x18\v \x01(\x03R\x0fcompactRevision\"\x9f\x02\n" +
+	"\x10compact_revision\x18\v \x01(\x03R\x0fcompactRevision\x12\x1d\n" +
+	"\n" +
+	"proxy_path\x18\r \x01(\fR\tproxyPath\"\x9f\x02\n" +
 	"\x11ReadEventsRequest\x12:\n" +
 	"\tselection\x18\x01 \x01(\v2\x1c.revstore.delta.v1.SelectionR\tselection\x12!\n" +
 	"\fmin_revision\x18\x02 \x01(\x03R\vminRevision\x12!\n" +

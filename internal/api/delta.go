@@ -351,13 +351,17 @@ func (s *subscriber) isProxyIntermediate(revision kv.Revision) bool {
 type serverState struct {
 	clusterID, memberID, leaderID, term uint64
 	hopCount                            uint32
+	proxyPath                           string
 	mvcc.Boundaries
 }
 
 // takeStateChange returns nil if the client has the current state.
 func (s *subscriber) takeStateChange() *deltapb.ServerState {
 	member := s.Backend.GetStatus()
-	state := serverState{member.ClusterID, member.MemberID, member.LeaderID, member.Term, member.HopCount, s.Backend.GetStore().GetBoundaries()}
+	state := serverState{
+		member.ClusterID, member.MemberID, member.LeaderID, member.Term, member.HopCount, member.ProxyPath,
+		s.Backend.GetStore().GetBoundaries(),
+	}
 	if state == s.sentState && s.probeID == s.sentProbeID {
 		return nil
 	}
@@ -365,6 +369,7 @@ func (s *subscriber) takeStateChange() *deltapb.ServerState {
 	return &deltapb.ServerState{
 		ProbeId:   s.probeID,
 		ClusterId: state.clusterID, MemberId: state.memberID, LeaderId: state.leaderID, RaftTerm: state.term, HopCount: state.hopCount,
+		ProxyPath:      []byte(state.proxyPath),
 		OldestRevision: int64(state.OldestRevision), OldestWatchRevision: int64(state.OldestWatchRevision), PurgeRevision: int64(state.PurgeRevision),
 		OldestVisibleRevision: int64(state.OldestVisibleRevision), MidpointRevision: int64(state.MidpointRevision),
 		CompactRevision: int64(state.CompactRevision),

@@ -69,11 +69,6 @@ func TestLaggingProxyAcceptsSessionBeforeSilenceTimeout(t *testing.T) {
 	}
 }
 
-func TestProxyInCycleOfThreeAcceptsNoSessionAfterLossOfMember(t *testing.T) {
-	require.True(t, isCycleAccepted(t, 3, false), "the bug no longer shows")
-	t.Skip("expected failure: a proxy can select its own downstream proxy in a cycle of three or more")
-}
-
 // The delay is a part of the failover between lagging proxies, which can outlast a lease of 3 s.
 func TestLaggingProxyAcceptsSessionWithoutDelay(t *testing.T) {
 	isAccepted, duration := runProbe(t, 1, true, time.Hour)

@@ -62,6 +62,8 @@ type Status struct {
 	IsLearner    bool
 	// HopCount is zero on a member. On a proxy, it is the number of proxies up to the member, including itself.
 	HopCount uint32
+	// ProxyPath is deltapb.ServerState.ProxyPath.
+	ProxyPath string
 	// IsServing is false until the member has caught up. Such a member answers only status and liveness requests.
 	IsServing bool
 	// IsStarting is set until the member first serves, except while it has known no leader for several election timeouts.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -63,6 +64,8 @@ type Config struct {
 
 // Link keeps a session with one of the endpoints.
 type Link struct {
+	// id is this link's element of deltapb.ServerState.ProxyPath.
+	id string
 	// marksCalls adds grpcserver.ForwardedKey to the forwarded calls.
 	marksCalls   bool
 	config       Config
@@ -91,6 +94,7 @@ func NewLink(config Config) *Link {
 	link := &Link{config: config, preference: rand.Int(), sessionCount: promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "revstore_upstream_sessions_total", Help: "Times that an upstream server was selected.",
 	})}
+	link.id = string(binary.LittleEndian.AppendUint64(nil, rand.Uint64()))
 	link.returnCount = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "revstore_upstream_returns_total", Help: "Times that a working upstream server was left for the preferred one.",
 	})
@@ -297,7 +301,7 @@ func (l *Link) GetStatus() status.Status {
 	state := session.state.Load()
 	result := status.Status{
 		ClusterID: state.GetClusterId(), MemberID: state.GetMemberId(), Term: state.GetRaftTerm(),
-		HopCount: state.GetHopCount() + 1, IsServing: true,
+		HopCount: state.GetHopCount() + 1, ProxyPath: string(state.GetProxyPath()) + l.id, IsServing: true,
 	}
 	if session.isOpen() {
 		result.LeaderID = state.GetLeaderId()

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,7 @@ const (
 	silenceTimeout = 4 * deltapb.HeartbeatInterval
 	// drainTimeout lets the calls of an ended session finish, if its server still runs.
 	drainTimeout = 2 * time.Second
-	// maxHopCount ends a cycle of proxies, in which the count rises without bound.
+	// maxHopCount bounds a chain of proxies.
 	maxHopCount = 8
 
 	// Fixed flow control windows turn off gRPC's bandwidth estimation, which sends a ping for most responses.
@@ -41,6 +42,7 @@ const (
 
 var (
 	errSecondConnection = errors.New("a session has only one connection")
+	errCycle            = errors.New("the server is downstream of this proxy; check the endpoints for a cycle")
 	errLeaderLost       = errors.New("it has lost its leader")
 	errNoDeltaService   = errors.New("the server has no Delta service; it is etcd, or a revstore that needs an upgrade")
 )
@@ -54,6 +56,7 @@ type Session struct {
 
 	endpoint   url.URL
 	isLeaf     bool
+	linkID     string
 	connection *grpc.ClientConn
 	endSession context.CancelCauseFunc
 	state      atomic.Pointer[deltapb.ServerState]
@@ -77,7 +80,7 @@ func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, err
 	if endpoint.Scheme == "https" && l.config.Dial == nil {
 		transportCredentials = credentials.NewTLS(l.config.GetTLSConfig())
 	}
-	session := &Session{endpoint: endpoint, isLeaf: l.config.IsLeaf}
+	session := &Session{endpoint: endpoint, isLeaf: l.config.IsLeaf, linkID: l.id}
 	session.txns.maxUnsentBytes = max(minUnsentBytes, l.config.MaxUnsentBytes)
 	session.liveness.barrierCompleted, session.liveness.firstBarrierCompleted = make(chan struct{}, 1), make(chan struct{})
 	connection, err := grpc.NewClient("passthrough:///"+endpoint.Host, append(l.buildIdentityOptions(),
@@ -153,6 +156,8 @@ func (s *Session) discard() {
 func (s *Session) receiveHeartbeat(heartbeats deltapb.Delta_SubscribeClient) error {
 	response, err := heartbeats.Recv()
 	switch state := response.GetState(); {
+	case bytes.Contains(state.GetProxyPath(), []byte(s.linkID)):
+		return errCycle
 	case state.GetHopCount() >= maxHopCount && !s.isLeaf:
 		return fmt.Errorf("the server is %d proxies away from a member; check the endpoints for a cycle", state.HopCount)
 	case state != nil:

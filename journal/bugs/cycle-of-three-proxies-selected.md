@@ -1,6 +1,6 @@
 # A proxy selected its own downstream proxy two hops away
 
-**Found by** an independent model tester (area: proxies). It was a regression of [this fix](lagging-proxy-accepts-no-session.md), and is open. That fix stays, because it ended a loss of leases without any cycle.
+**Found by** an independent model tester (area: proxies). It was a regression of [this fix](lagging-proxy-accepts-no-session.md). That fix stays, because it ended a loss of leases without any cycle.
 
 **How it showed.** A proxy listed its member and the last proxy of its own chain of three. In 5 of 24 graceful restarts of the member it selected that proxy, and puts failed with an unknown outcome.
 
@@ -10,4 +10,6 @@
 
 Passing on the loss of the leader sooner would expose each short failover to the whole chain, and was not tried.
 
-**Tests.** `TestProxyInCycleOfThreeAcceptsNoSessionAfterLossOfMember` in `internal/api` is the expected failure. `TestLaggingProxyAcceptsSessionBeforeSilenceTimeout` there bounds the wait.
+**Fix.** No timing can tell a cycle from a slow chain, so each proxy adds a random id to the state that it passes on, and refuses a server that lists its own.
+
+**Tests.** `TestLinkRefusesItsOwnDownstreamProxy` in `internal/upstream` replaces the expected failure, which tested the delay. `TestLaggingProxyAcceptsSessionBeforeSilenceTimeout` in `internal/api` bounds the wait.

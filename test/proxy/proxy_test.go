@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 
+	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/linkemu"
@@ -282,13 +283,23 @@ func TestProxyRefusesChainAboveHopLimit(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{})
 	endpoints := cluster.GetEndpoints()
+	var lastProxy *localcluster.Proxy
 	for range 8 {
-		endpoints = []string{cluster.addProxyOf(endpoints...).ClientURL}
+		lastProxy = cluster.addProxyOf(endpoints...).Proxy
+		endpoints = []string{lastProxy.ClientURL}
 	}
 	refused, err := cluster.PrepareProxy(localcluster.ProxyConfig{Endpoints: endpoints})
 	require.NoError(t, err)
 	require.NoError(t, refused.Start())
 	processtest.WaitUntilLogged(t, refused.LogPath, "check the endpoints for a cycle")
+
+	// Each proxy has added its id, by which it would refuse the last one.
+	states, err := deltapb.NewDeltaClient(clustertest.NewProxyClient(t, lastProxy).ActiveConnection()).Subscribe(cluster.Context)
+	require.NoError(t, err)
+	require.NoError(t, states.Send(&deltapb.SubscribeRequest{BarrierId: 1}))
+	heartbeat, err := states.Recv()
+	require.NoError(t, err)
+	require.Len(t, heartbeat.GetState().GetProxyPath(), 8*8)
 
 	// A cache serves nobody, so it is no further hop.
 	cache, err := client.OpenCache(cluster.Context, client.CacheConfig{Endpoints: endpoints, Keys: client.SelectKey("a")})
