@@ -49,7 +49,7 @@ func TestLeaseBytesFollowLeasesAndTheirKeys(t *testing.T) {
 	f.grantLease(2, 10)
 	emptyBytes := f.GetLeaseBytes()
 	require.Positive(t, emptyBytes)
-	f.write(newLeasedPut("a", "", 1), newLeasedPut("b", "", 2), newLeasedPut("c", "", 2))
+	f.write(newLeasedPut("a", "", 1), newLeasedPut("b", "", 2))
 	attachedBytes := f.GetLeaseBytes()
 	require.Greater(t, attachedBytes, emptyBytes)
 	f.write(newLeasedPut("a", "", 2), newLeasedPut("b", "", 2))

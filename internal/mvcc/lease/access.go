@@ -13,14 +13,12 @@ func (t *Table) AreKeysWithin(id kv.LeaseID, keys kv.RangeSet) bool {
 	if l == nil {
 		return true
 	}
-	if bounds := l.keys.bounds; bounds != nil {
-		index := keys.FindRange([]byte(bounds.minKey))
-		if index >= 0 && keys[index].Contains([]byte(bounds.maxKey)) {
-			return l.keys.inline == "" || keys.Contains([]byte(l.keys.inline))
-		}
+	minKey, maxKey := l.keys.getBounds()
+	if index := keys.FindRange(minKey); index >= 0 && keys[index].Contains(maxKey) {
+		return true
 	}
-	for key := range l.keys.iterateKeys() {
-		if !keys.Contains([]byte(key)) {
+	for _, key := range l.keys.iterateEntries() {
+		if !keys.Contains(key) {
 			return false
 		}
 	}

@@ -5,9 +5,8 @@
 package lease
 
 import (
-	"cmp"
+	"bytes"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -17,8 +16,7 @@ import (
 const (
 	// leaseBytes covers a lease, its entries in the table, and its encoding in a checkpoint.
 	leaseBytes = 256
-	// keySetBytes is the size of the smallest keySet.others, and keyOverheadBytes that of an entry without its key.
-	keySetBytes      = 256
+	// keyOverheadBytes covers the header and the index slots of a key, and the spare capacity of its keySet.
 	keyOverheadBytes = 48
 )
 
@@ -50,19 +48,28 @@ func (l *Lease) measureMemory() int { return leaseBytes + l.keys.measureMemory()
 
 // GetKeySpan returns the smallest range that contains the lease's keys, of which there is at least one.
 func (l *Lease) GetKeySpan() kv.Range {
-	var first, last string
-	for key := range l.keys.iterateKeys() {
-		first, last = min(cmp.Or(first, key), key), max(last, key)
+	var first, last []byte
+	for _, key := range l.keys.iterateEntries() {
+		if first == nil || bytes.Compare(key, first) < 0 {
+			first = key
+		}
+		if bytes.Compare(key, last) > 0 {
+			last = key
+		}
 	}
-	return kv.Range{Start: []byte(first), End: kv.NewKeyRange([]byte(last)).End}
+	return kv.Range{Start: bytes.Clone(first), End: kv.NewKeyRange(bytes.Clone(last)).End}
 }
 
 // CountKeys returns the number of attached keys.
-func (l *Lease) CountKeys() int { return l.keys.countKeys() }
+func (l *Lease) CountKeys() int { return l.keys.keyCount }
 
 // ListKeys returns the attached keys in no particular order.
 func (l *Lease) ListKeys() []string {
-	return slices.AppendSeq(make([]string, 0, l.CountKeys()), l.keys.iterateKeys())
+	keys := make([]string, 0, l.CountKeys())
+	for _, key := range l.keys.iterateEntries() {
+		keys = append(keys, string(key))
+	}
+	return keys
 }
 
 // AdoptKeys gives l, which is not in a table yet, the keys of the lease that it replaces.

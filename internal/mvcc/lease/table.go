@@ -84,8 +84,8 @@ func (t *Table) HasKeyIn(keys kv.Range) bool {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for _, l := range t.byID {
-		for key := range l.keys.iterateKeys() {
-			if keys.Contains([]byte(key)) {
+		for _, key := range l.keys.iterateEntries() {
+			if keys.Contains(key) {
 				return true
 			}
 		}
@@ -136,10 +136,13 @@ func (t *Table) MoveKey(key []byte, fromID, toID kv.LeaseID) {
 	defer t.mutex.Unlock()
 	from, to := t.byID[fromID], t.byID[toID]
 	if from != nil {
-		t.memoryBytes -= from.keys.removeKey(key)
+		t.memoryBytes -= from.measureMemory()
+		from.keys.removeKey(key)
+		t.memoryBytes += from.measureMemory()
 	}
 	if to != nil {
-		t.memoryBytes += to.keys.addKey(key)
+		to.keys.addKey(key)
+		t.memoryBytes += keyOverheadBytes + len(key)
 	}
 }
 

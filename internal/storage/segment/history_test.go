@@ -265,3 +265,27 @@ func TestPastListReadsNoRecordOfLaterKeys(t *testing.T) {
 		require.Contains(t, string(manifest), expectedFormat)
 	}
 }
+
+func TestLeasedKeysAreScannedInSeveralBatches(t *testing.T) {
+	t.Parallel()
+	s := newTestStore(t, vfs.OS{}, t.TempDir())
+	s.useOptions(filterOptions)
+	require.NoError(t, s.BeginRevision(kv.RevisionHeader{Revision: 2}))
+	expected := map[string]kv.LeaseID{}
+	for number := range 70_000 {
+		version := kv.KeyValue{Key: formatKey(number), CreateRevision: 2, ModRevision: 2, Version: 1}
+		if version.Lease = kv.LeaseID(number % 5); version.Lease != 0 {
+			expected[string(version.Key)] = version.Lease
+		}
+		require.NoError(t, s.Append(&kv.Event{Current: version}))
+	}
+	require.NoError(t, s.Publish())
+	require.NoError(t, s.Checkpoint(nil)())
+	require.NoError(t, s.reopenEngine())
+	actual := map[string]kv.LeaseID{}
+	require.NoError(t, s.ScanLeasedKeys(func(key []byte, lease kv.LeaseID) { actual[string(key)] += lease }))
+	require.Equal(t, expected, actual)
+
+	require.NoError(t, os.Truncate(filepath.Join(s.path, "0000000000000001.segment"), 0))
+	require.ErrorIs(t, s.ScanLeasedKeys(func([]byte, kv.LeaseID) {}), storage.ErrCorrupt)
+}

@@ -88,12 +88,7 @@ func (e *Engine) loadIndex(info *indexFileInfo) (*index.Tree, error) {
 		info.blockOffsets = append(info.blockOffsets, offset)
 		offset += int64(frameBytes)
 	}
-	err := e.files.scanRecords(info.Log.End, e.log.End, func(current *record.Record) bool {
-		if current.Kind != record.EmptyRevision {
-			builder.AddRecord(current)
-		}
-		return true
-	})
+	err := e.addReplayedRecords(&builder, info.Log.End)
 	if err != nil {
 		return nil, err
 	}
@@ -114,4 +109,22 @@ func (e *Engine) loadIndex(info *indexFileInfo) (*index.Tree, error) {
 		e.maintenance.indexedKeyCount += part.indexedCount
 	}
 	return builder.BuildTree()
+}
+
+// addReplayedRecords passes the records from start on to builder. Each worker reads consecutive files.
+func (e *Engine) addReplayedRecords(builder *index.Loader, start record.Address) error {
+	files := e.files.files[max(e.files.findFile(start), 0):]
+	lists := make([]*index.ChangeList, e.countWorkers(len(files)*minTasksPerWorker))
+	for worker := range lists {
+		lists[worker] = builder.NewChangeList()
+	}
+	return runWorkers(len(lists), len(lists), func(worker int) error {
+		share := fileSet{files: files[len(files)*worker/len(lists) : len(files)*(worker+1)/len(lists)]}
+		return share.scanRecords(start, e.log.End, func(current *record.Record) bool {
+			if current.Kind != record.EmptyRevision {
+				lists[worker].AddRecord(current)
+			}
+			return true
+		})
+	})
 }

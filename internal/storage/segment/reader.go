@@ -201,21 +201,3 @@ func (r *reader) scanVersions(query storage.KeyQuery, isSerial bool, visit func(
 		return visit(task) && visitedCount != query.Limit
 	})
 }
-
-// ScanLeasedKeys implements storage.Writer.
-func (r *reader) ScanLeasedKeys(visit func(key []byte, lease kv.LeaseID)) error {
-	produce := func(output *loader) error {
-		r.keys.ScanHeads(kv.Range{}, r.GetRevision(), func(head index.Head) bool {
-			return !head.HasLease || output.addAddress(head.Address)
-		})
-		return nil
-	}
-	load := func(task *loadTask, memory *chunkAllocator) (err error) {
-		task.event.Current, err = r.files.loadVersion(task.address, r.GetRevision(), false, nil, memory.allocateBytes, &task.put)
-		return err
-	}
-	return r.loadInOrder(produce, load, func(task *loadTask) bool {
-		visit(task.event.Current.Key, task.event.Current.Lease)
-		return true
-	})
-}

@@ -34,14 +34,7 @@ func runWorkers(workerCount, taskCount int, work func(task int) error) error {
 
 // runClaims is runWorkers for work that takes the consecutive tasks in [start, end).
 func runClaims(workerCount, taskCount int, work func(start, end int) error) error {
-	group := startWorkers(workerCount, taskCount, work)
-	defer group.stopWorkers()
-	for index := range group.claims {
-		if err := group.waitForClaim(index); err != nil {
-			return err
-		}
-	}
-	return nil
+	return startWorkers(workerCount, taskCount, work).waitForAllClaims()
 }
 
 // workerGroup runs tasks in claims of consecutive ones. Workers take claims in order as they go and the owner is one
@@ -102,6 +95,17 @@ func (g *workerGroup) waitForClaim(index int) error {
 		}
 	}
 	return awaited.err
+}
+
+// waitForAllClaims returns the first error, and stops the workers.
+func (g *workerGroup) waitForAllClaims() error {
+	defer g.stopWorkers()
+	for index := range g.claims {
+		if err := g.waitForClaim(index); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // stopWorkers cancels the claims that are not taken, and waits for the others.

@@ -20,18 +20,26 @@ const (
 // Loader builds a tree from encoded blocks and the records appended since. Merging those into each block, in
 // parallel, is several times faster than calling SetHead for them. The zero value is ready.
 //
-// Call AddBlock for all blocks, then AddRecord for all records, then MergePart for each part, then BuildTree.
+// Call AddBlock for all blocks, then AddRecord for all records of each NewChangeList, then MergePart for each
+// part, then BuildTree.
 type Loader struct {
 	// HasLifetimes is that of the BlockEncoder.
 	HasLifetimes bool
 	parts        []part
-	keyBuffer    []byte
+	changeLists  []*ChangeList
 }
 
-// part is a block with the changes of its key range.
+// ChangeList holds some of the records that a Loader applies. Different lists can be filled concurrently.
+type ChangeList struct {
+	parts []part
+	// changes has an element for each part.
+	changes   [][]change
+	keyBuffer []byte
+}
+
+// part is a block, and the key range up to the next one.
 type part struct {
 	block, firstKey []byte
-	changes         []change
 	leaves          []*node
 }
 
@@ -49,8 +57,18 @@ func (l *Loader) AddBlock(block []byte) error {
 	})
 }
 
+// NewChangeList returns an empty list. The order of the lists is irrelevant.
+func (l *Loader) NewChangeList() *ChangeList {
+	if len(l.parts) == 0 {
+		l.parts = []part{{}}
+	}
+	list := &ChangeList{parts: l.parts, changes: make([][]change, len(l.parts))}
+	l.changeLists = append(l.changeLists, list)
+	return list
+}
+
 // AddRecord adds an event.
-func (l *Loader) AddRecord(event *record.Record) {
+func (l *ChangeList) AddRecord(event *record.Record) {
 	const keyBufferBytes = 256 << 10
 	if cap(l.keyBuffer)-len(l.keyBuffer) < event.GetKeyBytes() {
 		l.keyBuffer = make([]byte, 0, max(keyBufferBytes, event.GetKeyBytes()))
@@ -62,13 +80,10 @@ func (l *Loader) AddRecord(event *record.Record) {
 		head.MembershipRevision = event.Revision
 	}
 	added := change{key: l.keyBuffer[start:], slot: newSlot(head)}
-	if len(l.parts) == 0 {
-		l.parts = []part{{}}
-	}
 	position := sort.Search(len(l.parts)-1, func(position int) bool {
 		return bytes.Compare(l.parts[position+1].firstKey, added.key) > 0
 	})
-	l.parts[position].changes = append(l.parts[position].changes, added)
+	l.changes[position] = append(l.changes[position], added)
 }
 
 // GetPartCount returns the number of parts.
@@ -77,7 +92,10 @@ func (l *Loader) GetPartCount() int { return len(l.parts) }
 // MergePart builds the leaves of one part. It can run concurrently for different positions.
 func (l *Loader) MergePart(position int) error {
 	merged := &l.parts[position]
-	changes := merged.changes
+	var changes []change
+	for _, list := range l.changeLists {
+		changes, list.changes[position] = append(changes, list.changes[position]...), nil
+	}
 	slices.SortFunc(changes, func(left, right change) int {
 		return cmp.Or(bytes.Compare(left.key, right.key), cmp.Compare(left.location, right.location))
 	})
@@ -92,7 +110,9 @@ func (l *Loader) MergePart(position int) error {
 	for _, remaining := range changes {
 		builder.setSlot(remaining.key, remaining.slot)
 	}
-	builder.finishLeaf()
+	if len(builder.keys) > 0 {
+		builder.finishLeaf()
+	}
 	*merged = part{leaves: builder.leaves}
 	return err
 }
