@@ -101,23 +101,22 @@ func newSlot(head Head) slot {
 	return entry
 }
 
-func (s *slot) loadHead() Head {
+func (s *slot) loadHead() (head Head) {
 	location := atomic.LoadUint64(&s.location)
-	revision, valueHash := atomic.LoadInt64(&s.revision), atomic.LoadUint64(&s.valueHash)
-	return slot{location: location, revision: revision, valueHash: valueHash, membership: s.membership}.getHead()
-}
-
-// getHead, like the other methods with a value receiver, is for a slot that no other goroutine overwrites.
-func (s slot) getHead() Head {
-	head := Head{
-		Address: s.getAddress(), Revision: kv.Revision(s.revision), MembershipRevision: s.getMembershipRevision(),
-		FirstLiveRevision: s.getFirstLiveRevision(), HasLease: s.location&leaseFlag != 0, IsLive: s.isLive(),
-	}
-	if head.IsLive {
-		head.ValueHash = s.valueHash
+	head.Address = record.Address(location >> flagBitCount)
+	head.IsLive, head.HasLease = location&liveFlag != 0, location&leaseFlag != 0
+	head.Revision, head.ValueHash = kv.Revision(atomic.LoadInt64(&s.revision)), atomic.LoadUint64(&s.valueHash)
+	head.MembershipRevision = kv.Revision(s.membership &^ firstLiveFlag)
+	if !head.IsLive {
+		head.FirstLiveRevision, head.ValueHash = kv.Revision(head.ValueHash), 0
+	} else if s.membership&firstLiveFlag != 0 {
+		head.FirstLiveRevision = head.MembershipRevision
 	}
 	return head
 }
+
+// getHead, like the other methods with a value receiver, is for a slot that no other goroutine overwrites.
+func (s slot) getHead() Head { return s.loadHead() }
 
 func (s slot) getMembershipRevision() kv.Revision { return kv.Revision(s.membership &^ firstLiveFlag) }
 
