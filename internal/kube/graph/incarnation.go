@@ -134,6 +134,6 @@ func (i *Incarnation) IsCascadeRunningAt(revision int64) bool {
 // IsReplacementOf reports whether one cascade deleted first original, which has the same key, and then the object.
 // A controller with a stale cache replaces what the garbage collector deletes.
 func (i *Incarnation) IsReplacementOf(original *Incarnation) bool {
-	return original.CreateRevision < i.CreateRevision && i.IsCascaded && original.BaseRevision == i.BaseRevision &&
-		original.GetFirst() != i.GetFirst()
+	return original.GetFirst().CreateRevision < i.GetFirst().CreateRevision && i.IsCascaded &&
+		original.BaseRevision == i.BaseRevision
 }

@@ -165,4 +165,18 @@ func completeCronJob(p *plan.Planner, cronJob *plan.Step) {
 			job.IsOptional = false
 		}
 	}
+	if !cronJob.IsAbsent() || p.Request.OmitsDependents() {
+		return
+	}
+	for _, job := range p.Graph.ListLiveDependents(cronJob.Deleted) {
+		if job.IsCascaded && isUnfinishedJob(job.GetLastVersion().Object) && !p.Request.Filter.ExcludesKey(job.Key) {
+			p.RefusePendingDeletion(cronJob, job)
+			cronJob.SetFinalAction(
+				kube.ActionConflict,
+				"it would not repeat the run of %s, which is still terminating; "+
+					"repeat the command when that is gone, or exclude the Job",
+				job.Ref,
+			)
+		}
+	}
 }

@@ -142,8 +142,8 @@ func findReplicaClaim(p *plan.Planner, set *plan.Step, key string) (found *graph
 // classifyClaim sets RequiresVolume for a claim that the request does not ask for, or that a live replica would use.
 // A claim that was bound during its cascade keeps that binding.
 func classifyClaim(p *plan.Planner, claim *plan.Step) {
-	if claim.HasBaseValue(p.Request) && isUnboundClaim(claim.Source) && !isUnboundClaim(claim.GetLatest()) {
-		claim.SetSource(claim.Deleted, claim.Deleted.DeletionRevision-1)
+	if claim.HasBaseValue(p.Request) && isUnboundClaim(claim.Source) && !isUnboundClaim(claim.GetIntactSource()) {
+		claim.SetSource(claim.Incarnation, claim.Incarnation.DeletionRevision-1)
 	}
 	// A volume with the reclaim policy Delete can only be restored after its claim.
 	isVolumePlanned := len(p.ListCandidates(getVolumeRef(claim.Ref, claim.Source).GetKey())) > 0

@@ -175,17 +175,20 @@ func (p *Planner) completeStep(step *Step) {
 			step.SetFinalAction(kube.ActionConflict, "%s; delete that one first, or exclude it", reasonNameTaken)
 		}
 	}
-	if step.IsFinal || !step.IsAbsent() || step.Source.GetObject() == nil {
+	if step.IsFinal || step.Source.GetObject() == nil {
+		return
+	}
+	if p.isChangedData(step) {
+		step.Choice = &Choice{
+			Kind: ChoiceChangedData, Revisions: []int64{step.ReadRevision, step.Incarnation.DeletionRevision - 1},
+			Reason: fmt.Sprintf("it was changed in revision %d, after its cascade had begun",
+				step.Incarnation.GetIntactVersion().ModRevision),
+		}
+	}
+	if !step.IsAbsent() {
 		return
 	}
 	deleted := step.Deleted
-	if p.isChangedData(step) {
-		step.Choice = &Choice{
-			Kind: ChoiceChangedData, Revisions: []int64{step.ReadRevision, deleted.DeletionRevision - 1},
-			Reason: fmt.Sprintf("it was changed in revision %d, during the cascade that began in revision %d",
-				step.Latest.ModRevision, step.ReadRevision+1),
-		}
-	}
 	step.MayLoseOwners = step.MayLoseOwners || step.survivesSourceOwners()
 	for _, parent := range deleted.Parents {
 		if parent.IsOwner() && len(step.Source.ListOwners()) > 0 && !parent.IsOwnerOf(step.Source) {
@@ -209,7 +212,8 @@ func (s *Step) survivesSourceOwners() bool {
 
 // isChangedData reports whether the step would discard a write to its data after the base revision.
 func (p *Planner) isChangedData(step *Step) bool {
-	return step.HasBaseValue(p.Request) && step.Ref.IsData() && !step.Source.IsEquivalent(step.GetLatest())
+	return step.Incarnation != nil && step.HasBaseValue(p.Request) && step.Ref.IsData() &&
+		!step.Source.IsEquivalent(step.GetIntactSource())
 }
 
 // podOwnerResources own Pods, some of which a scan omits.

@@ -112,7 +112,7 @@ func (p *Planner) assignKey(key string) {
 		for _, rival := range rivals {
 			choice.Revisions, rival.isDisplaced = append(choice.Revisions, rival.ReadRevision), rival != step
 			if p.isChangedData(rival) {
-				choice.Revisions = append(choice.Revisions, rival.Deleted.DeletionRevision-1)
+				choice.Revisions = append(choice.Revisions, rival.Incarnation.DeletionRevision-1)
 			}
 		}
 		slices.Sort(choice.Revisions)

@@ -185,10 +185,11 @@ func (s *Step) SetSource(object *graph.Incarnation, revision int64) {
 // IsAbsent reports whether the step's object has been removed, and no restore has recreated it.
 func (s *Step) IsAbsent() bool { return s.Deleted != nil && s.Deleted.Next == nil }
 
-// HasBaseValue reports whether the object is absent, and its cascade has determined ReadRevision instead of request.
+// HasBaseValue reports whether the cascade of Incarnation has determined ReadRevision instead of request.
 func (s *Step) HasBaseValue(request kube.Request) bool {
 	isDerived := s.Rule == RuleUndelete || s.Rule == RuleRestore && s.ReadRevision < request.Revision
-	return s.IsAbsent() && (s.hasBaseValue || isDerived && s.ReadRevision == s.Deleted.GetBaseValueRevision())
+	return s.Incarnation.IsRemoved() &&
+		(s.hasBaseValue || isDerived && s.ReadRevision == s.Incarnation.GetBaseValueRevision())
 }
 
 // IsOutsideRequest reports whether --prune or --written-in omits the object.
@@ -207,6 +208,14 @@ func (s *Step) GetSourceRevision() int64 { return s.Source.GetModRevision() }
 
 // GetLatest returns the last intact version of an absent object.
 func (s *Step) GetLatest() *kube.Entry { return cmp.Or(s.Latest, s.Source) }
+
+// GetIntactSource returns the last decodable intact version of the incarnation that had Source, or else Source.
+func (s *Step) GetIntactSource() *kube.Entry {
+	if intact := s.Incarnation.GetIntactVersion(); intact.GetObject() != nil {
+		return intact
+	}
+	return s.Source
+}
 
 // IsLatestExpired reports whether the object was deleted after the backup and before the cluster's window.
 func (s *Step) IsLatestExpired() bool { return s.Deleted != nil && s.Deleted.Removal.IsExpired }

@@ -182,7 +182,8 @@ func (s *scanner) readReplacedVersions(
 		}
 		ref := kube.ParseKey(scope.Prefix, change.Key)
 		if ref.Path != kube.PathEvents && (includesPods || ref.Path != kube.PathPods) && scope.containsRef(ref) {
-			reads = append(reads, change.getReplacedVersion())
+			// Without its live version, the graph would take the replaced one for the present state.
+			reads = append(reads, change.getReplacedVersion(), s.getLiveVersion(change.Key))
 		}
 	}
 	s.executeReads(ctx, reads)

@@ -50,8 +50,8 @@ var plantedBugs = []struct{ name, path, original, replacement, expectedKind stri
 	},
 	{"Rule3IsNotRecursive", "plan/children.go", "p.addChildren(step, revision)", "", "omission of an object"},
 	{
-		"Rule3TakesReplacement", "graph/incarnation.go", "return original.CreateRevision < i.",
-		"return original.CreateRevision > i.", "replacement",
+		"Rule3TakesReplacement", "graph/incarnation.go", "CreateRevision < i.GetFirst()",
+		"CreateRevision > i.GetFirst()", "replacement",
 	},
 	{
 		"Rule4RecreatesControlled", "plan/children.go", `(s.Ref, version); reason != ""`, `(s.Ref, version); false`,
