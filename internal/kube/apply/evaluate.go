@@ -17,6 +17,9 @@ func (p *Plan) evaluateSteps(ctx context.Context, steps []*plan.Step) error {
 	e.Err = p.readLiveVersions(ctx, steps)
 	for _, step := range steps {
 		e.live[step.Key] = step.Live
+		if step.Source != nil && step.Live.GetObject() != nil && step.Live.Object.IsJob() {
+			e.restoredJobs[step.Live.Object.Metadata.GetUID()] = step.Live
+		}
 		if step.Source == nil && step.Live != nil {
 			step.Ref = p.store.IdentifyKey(step.Key, step.Live.Object)
 		}
@@ -67,6 +70,9 @@ func (e *evaluation) evaluateRemoval(ctx context.Context, step *plan.Step) {
 	case step.CountingJob != nil && step.CountingJob.Action == kube.ActionCreate && step.CountingJob.Guards[step.Key] != 0:
 		step.SetAction(kube.ActionSkip, "the recreated %s adopts it and counts its result", step.CountingJob.Ref)
 		return
+	case e.awaitsAdoption(step):
+		step.SetAction(kube.ActionSkip, "its Job adopts it and counts its result")
+		return
 	case e.refuseUndecodable(step, step.Live):
 	case kube.NeedsFinalization(step.Ref, step.Live.Object):
 		step.SetAction(kube.ActionConflict, "deleting it here would bypass its finalizers; use kubectl delete")
@@ -78,6 +84,11 @@ func (e *evaluation) evaluateRemoval(ctx context.Context, step *plan.Step) {
 		e.dependents.checkDeletion(step, e.request.AllowUnchecked)
 		e.checkEndpointsDeletion(ctx, step)
 	}
+}
+
+// awaitsAdoption reports whether the live object of step is a finished Pod that a restored Job is about to count.
+func (e *evaluation) awaitsAdoption(step *plan.Step) bool {
+	return step.Ref.Path == kube.PathPods && kinds.IsUncountedOrphan(step.Live, e.restoredJobs)
 }
 
 // refuseUncheckedDeletion marks a conflict if the live version is an object whose finalizers and UID cannot be read.

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/kinds"
@@ -21,6 +22,8 @@ type evaluation struct {
 	// live caches current versions, and customResources the CRDs of one prefix each.
 	live            map[string]*kube.Entry
 	customResources map[string][]*kube.Resource
+	// restoredJobs holds, by UID, the live versions of the Jobs that the evaluated steps keep.
+	restoredJobs map[types.UID]*kube.Entry
 	// providers describes the live objects of one resource each, under the common prefix of their keys.
 	providers map[string]*providerSet
 }
@@ -31,6 +34,7 @@ func (p *Plan) newEvaluation() *evaluation {
 		live:            map[string]*kube.Entry{},
 		customResources: map[string][]*kube.Resource{},
 		providers:       map[string]*providerSet{},
+		restoredJobs:    map[types.UID]*kube.Entry{},
 	}
 	e.Evaluation = kinds.NewEvaluation(e, p.store, p.request, p.getTime())
 	e.PlannedServices = p.plannedServices

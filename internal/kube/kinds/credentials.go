@@ -29,10 +29,8 @@ func (e *Evaluation) CheckCredential(_ context.Context, step *plan.Step) {
 			step.AddDetail("its token is valid again")
 		}
 	case "rolebindings", "clusterrolebindings":
-		binding, liveSubjects := kube.ConvertEntry[rbacv1.RoleBinding](
-			step.Source), kube.ConvertEntry[rbacv1.RoleBinding](
-			step.Live,
-		).Subjects
+		binding := kube.ConvertEntry[rbacv1.RoleBinding](step.Source)
+		liveSubjects := kube.ConvertEntry[rbacv1.RoleBinding](step.Live).Subjects
 		for _, subject := range binding.Subjects {
 			if !slices.Contains(liveSubjects, subject) {
 				step.AddDetail("grants %s %s to %s %s", binding.RoleRef.Kind, binding.RoleRef.Name, subject.Kind,

@@ -26,11 +26,11 @@ var (
 
 // startsSameRuns reports whether the CronJob version restored starts the Jobs that the version later starts.
 func startsSameRuns(restored, later *kube.Entry) bool {
-	restoredSpec, laterSpec := kube.ConvertEntry[batchv1.CronJob](restored).Spec, kube.ConvertEntry[batchv1.CronJob](
-		later).Spec
+	restoredSpec := kube.ConvertEntry[batchv1.CronJob](restored).Spec
+	laterSpec := kube.ConvertEntry[batchv1.CronJob](later).Spec
 	return (restoredSpec.Suspend == nil || !*restoredSpec.Suspend) && restoredSpec.Schedule == laterSpec.Schedule &&
-		equality.Semantic.DeepEqual(restoredSpec.TimeZone,
-			laterSpec.TimeZone) && equality.Semantic.DeepEqual(restoredSpec.JobTemplate, laterSpec.JobTemplate)
+		equality.Semantic.DeepEqual(restoredSpec.TimeZone, laterSpec.TimeZone) &&
+		equality.Semantic.DeepEqual(restoredSpec.JobTemplate, laterSpec.JobTemplate)
 }
 
 // updateActiveJobs lists the step's InterruptedJobs in status.active under the UIDs that they get. The controller

@@ -43,10 +43,8 @@ func findIrreversibleChange(path string, source, live *kube.Entry) string {
 		return cmp.Or(describeLostBinding(old.PodCIDR, current.Spec.PodCIDR),
 			describeLostBinding(old.ProviderID, current.Spec.ProviderID))
 	case kube.PathClaims:
-		old, current := kube.ConvertEntry[corev1.PersistentVolumeClaim](
-			source).Spec, kube.ConvertEntry[corev1.PersistentVolumeClaim](
-			live,
-		)
+		old := kube.ConvertEntry[corev1.PersistentVolumeClaim](source).Spec
+		current := kube.ConvertEntry[corev1.PersistentVolumeClaim](live)
 		return cmp.Or(describeLostBinding(old.VolumeName, current.Spec.VolumeName),
 			describeLostCapacity(old.Resources.Requests, current.Spec.Resources.Requests))
 	case kube.PathVolumes:

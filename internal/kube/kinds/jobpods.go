@@ -23,6 +23,14 @@ func isCountingPods(job *kube.Entry) bool {
 		!hasJobCondition(job.Object, batchv1.JobComplete, batchv1.JobFailed)
 }
 
+// IsUncountedOrphan reports whether pod is finished, has no controller, and is selected by one of jobs, which holds
+// live versions by UID, that still counts its Pods.
+func IsUncountedOrphan(pod *kube.Entry, jobs map[types.UID]*kube.Entry) bool {
+	converted := convertPod(pod)
+	job := jobs[types.UID(converted.Labels[batchv1.ControllerUidLabel])]
+	return job != nil && pod.GetController() == nil && isFinalPhase(converted.Status.Phase) && isCountingPods(job)
+}
+
 // restoreJobTracking gives an adopted Pod of job the finalizer without which the controller would ignore its result.
 func restoreJobTracking(s *plan.Step, job *plan.Step, adopted *kube.Document) {
 	metadata := s.Live.Object.Metadata

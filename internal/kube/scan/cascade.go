@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -45,6 +46,23 @@ func listDescendants(roots []*graph.Incarnation) (descendants []*graph.Incarnati
 		}
 	}
 	return descendants
+}
+
+// listEarlierCascades returns the objects that a descendant of roots consumes, and that were deleted before all of
+// roots.
+func listEarlierCascades(roots []*graph.Incarnation) (earlier []*graph.Incarnation) {
+	baseRevision := int64(math.MaxInt64)
+	for _, root := range roots {
+		baseRevision = min(baseRevision, root.BaseRevision)
+	}
+	for _, object := range listDescendants(roots) {
+		for _, child := range object.Children {
+			if child.Relation == graph.Consumer && child.IsRemoved() && child.BaseRevision < baseRevision {
+				earlier = append(earlier, child.Incarnation)
+			}
+		}
+	}
+	return earlier
 }
 
 // listDeletedData returns the data that a finalizer of one of objects can have deleted, unless it is cascaded itself.

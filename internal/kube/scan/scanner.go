@@ -99,6 +99,10 @@ func (s *Store) ReadGraph(ctx context.Context, request kube.Request, adapters pl
 	if roots := listRoots(); len(roots) > 0 {
 		scan.readAncestors(ctx, roots)
 		scan.readCascades(ctx, listRoots())
+		if earlier := listEarlierCascades(listRoots()); len(earlier) > 0 {
+			scan.readAncestors(ctx, earlier)
+			scan.readCascades(ctx, listEarlierCascades(listRoots()))
+		}
 		steps, descendants := scan.selectSteps(), listDescendants(listRoots())
 		scan.readAncestors(ctx, slices.Concat(descendants, listDeletedData(scan.getGraph(), descendants)))
 		scan.readBaseValues(ctx, descendants)
