@@ -14,6 +14,8 @@ RUN CGO_ENABLED=0 go build -trimpath -o /output/ ./cmd/revstore ./cmd/revctl && 
 # The user is root, as in etcd's image, because kubeadm's keys are readable only by root.
 FROM scratch
 COPY --from=build /output/ /usr/local/bin/
+# An archiver verifies S3's certificate.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 ENV PATH=/usr/local/bin
 EXPOSE 2379 2380
 ENTRYPOINT ["revstore"]

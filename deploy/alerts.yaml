@@ -111,3 +111,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.role }} certificate of {{ $labels.instance }} expires within 14 days."
+      - alert: RevstoreArchiveStale
+        expr: time() - max by (job) (max_over_time(revstore_archive_point_timestamp_seconds[1d])) > 120
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The newest point of {{ $labels.job }} is over 2 minutes old. The archiver's log has the cause."

@@ -5,6 +5,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"github.com/voskar-cloud/revstore/api/archivepb"
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/api/migrationpb"
@@ -182,6 +183,9 @@ var methodPolicies = map[string]methodPolicy{
 
 	migrationpb.Migration_GetState_FullMethodName:  {access: UserAccess},
 	migrationpb.Migration_ApplyStep_FullMethodName: {access: RootAccess, isAudited: true, lifetime: endsByItself},
+
+	archivepb.Archive_GetPoint_FullMethodName:    {access: RootAccess, onMigration: refuseCall, mayBlock: true},
+	archivepb.Archive_ReadChanges_FullMethodName: {access: RootAccess, onMigration: refuseCall, mayBlock: true},
 
 	versionpb.ClusterVersion_GetState_FullMethodName: {access: UserAccess},
 	versionpb.ClusterVersion_Finalize_FullMethodName: {access: RootAccess, isAudited: true},

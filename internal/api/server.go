@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"github.com/voskar-cloud/revstore/api/archivepb"
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/api/versionpb"
@@ -162,6 +163,7 @@ func NewServer(config Config) *Server {
 	pb.RegisterMaintenanceServer(server, &maintenanceServer{service: base, backups: make(chan struct{}, maxBackupCount)})
 	newHistoryServer(base, watches).registerService(server)
 	migrationpb.RegisterMigrationServer(server, &migrationServer{service: base})
+	archivepb.RegisterArchiveServer(server, &archiveServer{service: base})
 	versionpb.RegisterClusterVersionServer(server, &clusterVersionServer{service: base})
 	loopback := newLoopback(base.reads.getMaxResponseBytes())
 	locks := newLockServer(loopback.connection)

@@ -11,8 +11,8 @@ import (
 	"github.com/voskar-cloud/revstore/internal/watch"
 )
 
-// addStartBarrier returns receiveRequest with a read barrier before each start revision that seems to be from a replaced
-// cluster. It can also be one of this cluster that this server has not reached.
+// addStartBarrier returns receiveRequest with a read barrier before each start revision that seems to be from a
+// replaced cluster. It can also be one of this cluster that this server has not reached.
 func (s *watchServer) addStartBarrier(
 	ctx context.Context, receiveRequest func() (*pb.WatchRequest, error),
 ) func() (*pb.WatchRequest, error) {

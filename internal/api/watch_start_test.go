@@ -13,7 +13,11 @@ func TestLaggingMemberCatchesUpBeforeItJudgesDistantStart(t *testing.T) {
 	const jumpRevision = 1_800_000_000_000_000
 	server := startTestServer(t, api.Config{})
 	server.backend.catchUp.Store(new(func() { require.NoError(t, server.backend.store.JumpRevision(jumpRevision)) }))
-	stream := server.createWatcher(t.Context(), t, &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: jumpRevision + 1})
+	stream := server.createWatcher(
+		t.Context(),
+		t,
+		&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: jumpRevision + 1},
+	)
 	_, err := server.client.Put(t.Context(), "a", "value")
 	require.NoError(t, err)
 	response, err := stream.Recv()

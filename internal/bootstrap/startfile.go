@@ -29,8 +29,8 @@ func (a *Agent) listStartFilePaths() (paths []string) {
 	return paths
 }
 
-// checkStartRevision fails if an earlier cluster has started at the same revision as cluster, as after a repeated command
-// with --revision. No server could tell the revisions of the two apart.
+// checkStartRevision fails if an earlier cluster has started at the same revision as cluster, as after a repeated
+// command with --revision. No server could tell the revisions of the two apart.
 func (a *Agent) checkStartRevision(cluster Cluster) error {
 	current := a.newStartRecord(cluster)
 	if current.Revision == 0 {
@@ -67,6 +67,10 @@ func (a *Agent) recordStartRevision(cluster Cluster) {
 		errs = append(errs, err)
 	}
 	if errs != nil {
-		a.config.Logger.Warn("cannot record the start revision beside the data directory", "error", errors.Join(errs...))
+		a.config.Logger.Warn(
+			"cannot record the start revision beside the data directory",
+			"error",
+			errors.Join(errs...),
+		)
 	}
 }

@@ -35,7 +35,10 @@ func ParseRecipients(texts []string) (recipients Recipients, err error) {
 		text = strings.TrimSpace(text)
 		keys, err := age.ParseRecipients(strings.NewReader(text))
 		if err != nil {
-			return Recipients{}, fmt.Errorf(`recipient %d is not a public key "age1..."; "age-keygen -y FILE" prints it`, index+1)
+			return Recipients{}, fmt.Errorf(
+				`recipient %d is not a public key "age1..."; "age-keygen -y FILE" prints it`,
+				index+1,
+			)
 		}
 		recipients.texts, recipients.keys = append(recipients.texts, text), append(recipients.keys, keys...)
 	}

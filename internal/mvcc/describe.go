@@ -1,6 +1,9 @@
 package mvcc
 
-import "github.com/voskar-cloud/revstore/internal/kv"
+import (
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
+	"github.com/voskar-cloud/revstore/internal/kv"
+)
 
 // StateDescription summarizes a result of Store.MarshalState.
 type StateDescription struct {
@@ -8,10 +11,15 @@ type StateDescription struct {
 	OldestRevision kv.Revision
 	LeaseCount     int
 	IsMigrating    bool
+	PurgeRevision  kv.Revision
+	ClusterVersion clusterversion.Version
 }
 
 // DescribeState decodes a result of Store.MarshalState without an engine.
 func DescribeState(encodedState []byte) (StateDescription, error) {
 	decoded, leases, err := unmarshalState(encodedState)
-	return StateDescription{decoded.revision, decoded.window.oldestRevision, len(leases), decoded.migration.Phase.IsForwarding()}, err
+	return StateDescription{
+		decoded.revision, decoded.window.oldestRevision, len(leases), decoded.migration.Phase.IsForwarding(),
+		decoded.purgeRevision, decoded.clusterVersion,
+	}, err
 }

@@ -63,6 +63,7 @@ type Store struct {
 	omittedValueCount, putCount, deleteCount atomic.Int64
 	// clusterUnixNanos is the time of the last batch that had one since Open, or zero. Unlike a commit time, it can go back.
 	clusterUnixNanos atomic.Int64
+	pointRequest     atomic.Pointer[pointRequest]
 }
 
 // Open returns the store that engine and state hold. state is what MarshalState returned at the engine's
@@ -120,6 +121,7 @@ func (s *Store) Apply(batches []Batch) ([][]Result, error) {
 		s.clusterUnixNanos.Store(batches[count-1].UnixNanos)
 	}
 	s.publish(s.applier.engine.AcquireView())
+	s.answerPointRequest()
 	return results, nil
 }
 

@@ -72,7 +72,10 @@ func (r *tlsReloader) closeRevokedConnections(ctx context.Context) {
 		}
 		// A new connection is verified again, because its handshake may have read the previous files.
 		pending := r.connections.takeAdded()
-		maps.DeleteFunc(verified, func(pointer weak.Pointer[tls.Conn], _ struct{}) bool { return pointer.Value() == nil })
+		maps.DeleteFunc(
+			verified,
+			func(pointer weak.Pointer[tls.Conn], _ struct{}) bool { return pointer.Value() == nil },
+		)
 		if trust.update(r.getConfig().RootCAs, r.settings.CRLFile) {
 			pending = slices.AppendSeq(pending, maps.Keys(verified))
 			clear(verified)
@@ -131,7 +134,11 @@ func (s *trustState) verifyCertificates(state tls.ConnectionState) error {
 	}
 	for _, certificate := range state.PeerCertificates {
 		if s.revokedSerials[certificate.SerialNumber.String()] {
-			return fmt.Errorf("certificate %q with serial %x is revoked", certificate.Subject.CommonName, certificate.SerialNumber)
+			return fmt.Errorf(
+				"certificate %q with serial %x is revoked",
+				certificate.Subject.CommonName,
+				certificate.SerialNumber,
+			)
 		}
 		options.Intermediates.AddCert(certificate)
 	}

@@ -15,8 +15,8 @@ import (
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
-// startDatingProxy returns the endpoint of a proxy that passes the times of responses through editResponse, and those of
-// requests through editRequest.
+// startDatingProxy returns the endpoint of a proxy that passes the times of responses through editResponse, and those
+// of requests through editRequest.
 func (term *terminal) startDatingProxy(editRequest, editResponse func(unixNanos int64) int64) []string {
 	return []string{clustertest.StartProxy(term.t, term.cluster.GetEndpoints()[0], clustertest.ProxyHooks{
 		EditRequest: func(message proto.Message) {
@@ -49,7 +49,14 @@ func TestAgeIsCountedFromClusterTime(t *testing.T) {
 		clusterTime := time.Now().Add(offset).Format(time.RFC3339Nano)
 		for at, expectedRevision := range map[string]int{"now": 2, "30m": 1, clusterTime: 2} {
 			result := term.executeOnEndpoints(endpoints, strings.NewReader(""), "get /key --at %s", at)
-			require.Contains(t, result.stderr, fmt.Sprintf("is revision %d.", expectedRevision), "%s with %s", at, offset)
+			require.Contains(
+				t,
+				result.stderr,
+				fmt.Sprintf("is revision %d.", expectedRevision),
+				"%s with %s",
+				at,
+				offset,
+			)
 		}
 	}
 }
@@ -57,12 +64,19 @@ func TestAgeIsCountedFromClusterTime(t *testing.T) {
 func TestUncertainCommitTimeIsMarked(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{})
 	term.putValue("/key", "value")
-	endpoints := term.startDatingProxy(nil, func(unixNanos int64) int64 { return clock.EncodeUncertainty(unixNanos, 3*time.Second) })
+	endpoints := term.startDatingProxy(
+		nil,
+		func(unixNanos int64) int64 { return clock.EncodeUncertainty(unixNanos, 3*time.Second) },
+	)
 	for command, expectedText := range map[string]string{
 		"history /key": "or up to 4s later", "history /key -o json": `"time_uncertainty_seconds": 4`,
 		"status": "or up to 4s later", "status -o json": `"time_uncertainty_seconds": 4`,
 	} {
-		require.Contains(t, term.executeOnEndpoints(endpoints, strings.NewReader(""), "%s", command).stdout, expectedText)
+		require.Contains(
+			t,
+			term.executeOnEndpoints(endpoints, strings.NewReader(""), "%s", command).stdout,
+			expectedText,
+		)
 		require.NotContains(t, term.requireSuccess("%s", command), expectedText)
 	}
 }

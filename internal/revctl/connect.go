@@ -24,6 +24,9 @@ import (
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
+// pingInterval is gRPC's minimum. Pings take a member that was cut off out of the rotation of a long command.
+const pingInterval = 10 * time.Second
+
 type connectionOptions struct {
 	endpoints                   []string
 	tls                         transport.TLSInfo
@@ -80,7 +83,8 @@ func (o *connectionOptions) loadCertificates() (err error) {
 func (o *connectionOptions) dialEndpoints(ctx context.Context, endpoints []string) (*client.Client, *pb.StatusResponse, error) {
 	connection, err := client.New(clientv3.Config{
 		Endpoints: endpoints, TLS: o.tlsConfig, Logger: zap.NewNop(),
-		DialOptions: (&upstream.TokenSource{Login: o.login}).BuildDialOptions(),
+		DialOptions:       (&upstream.TokenSource{Login: o.login}).BuildDialOptions(),
+		DialKeepAliveTime: pingInterval, DialKeepAliveTimeout: pingInterval,
 	})
 	if err != nil {
 		return nil, nil, err

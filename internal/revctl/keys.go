@@ -11,7 +11,11 @@ import (
 
 // registerRecipientFlag makes command set a.recipients before it runs.
 func (a *app) registerRecipientFlag(command *cobra.Command) {
-	texts := command.Flags().StringArray("encrypt-to", nil, "encrypt to the age public key `RECIPIENT`; can be repeated")
+	texts := command.Flags().StringArray(
+		"encrypt-to",
+		nil,
+		"encrypt to the age public key `RECIPIENT`; can be repeated",
+	)
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
 		a.recipients, err = encryption.ParseRecipients(*texts)
 		if err != nil {

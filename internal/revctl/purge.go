@@ -71,6 +71,7 @@ func (a *app) purgeHistory(ctx context.Context, revision int64, eraseTimeout tim
 		return fmt.Errorf("purge: %w", err)
 	}
 	a.printText(fmt.Sprintf("The oldest readable revision is %d.\n", record.OldestRevision))
+	a.printNote("The purge does not reach backups or an archive: delete those that have the discarded versions.")
 	if eraseTimeout <= 0 {
 		return a.printResult(record, "")
 	}

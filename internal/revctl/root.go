@@ -121,6 +121,7 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newStatusCommand(), a.newMemberCommand(), a.newPurgeCommand(), a.newSnapshotCommand(), a.newImportCommand(),
 		a.newExportCommand(), a.newMigrateCommand(), a.newClusterVersionCommand(), a.newDoctorCommand(),
 		a.newKubeadmCommand(),
+		a.newArchiveCommand(),
 	)
 	return root
 }

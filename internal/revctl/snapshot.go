@@ -10,7 +10,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -296,57 +295,4 @@ func describeRequiredVoters(voterCount int) string {
 	}
 	return fmt.Sprintf("The cluster needs %d or more members, each with all of them in --initial-cluster. "+
 		"For fewer, repeat this with --voters.\n", voterCount)
-}
-
-func (a *app) newSnapshotRestoreCommand() *cobra.Command {
-	var (
-		target seed.Target
-		atText string
-	)
-	command := &cobra.Command{
-		Use:   "restore FILE --data-dir DIR [--at TIME] [--revision N] [--voters N]",
-		Short: "Prepare one member of a new cluster from a backup",
-		Long: "Prepare one member of a new cluster from a backup. The revision jumps past any that clients may have seen, so\n" +
-			"their watches are refused and they list again. The first run chooses that revision and prints the command for\n" +
-			"the other members.",
-		Example: "  revctl snapshot restore revstore.backup --data-dir /var/lib/revstore",
-		Args:    requireArguments(1, 1),
-	}
-	registerTargetFlags(command, &target, "revision of the new cluster, as printed for its first member")
-	command.Flags().StringVar(&atText, "at", "", "restore the state as of `TIME`, inside the backup's history window (default: its last state)")
-	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		var at *time.Time
-		nextCommand := []string{"revctl", "snapshot", "restore", arguments[0]}
-		if command.Flags().Changed("at") {
-			instant, err := parseTimeFlag("--at", atText, time.Now())
-			if err != nil {
-				return err
-			}
-			at, nextCommand = &instant, append(nextCommand, "--at", instant.UTC().Format(time.RFC3339Nano))
-		}
-		if a.identityPath != "" {
-			nextCommand = append(nextCommand, "--identity", a.identityPath)
-		}
-		if target.VoterCount != 0 {
-			nextCommand = append(nextCommand, "--voters", strconv.Itoa(target.VoterCount))
-		}
-		restored, err := seed.RestoreBackup(command.Context(), a.newBackupFile(arguments[0]), target, at)
-		if err != nil {
-			return explainBackupError(err)
-		}
-		if restored.SubstitutedKeyCount > 0 {
-			a.printNote("%s got a new lease with the remaining TTL, because the old id may have been granted again.",
-				formatCount(restored.SubstitutedKeyCount, "key"))
-		}
-		a.printNote("Stop every kube-controller-manager before the new cluster starts: a running one can delete restored objects.")
-		text := fmt.Sprintf("Restored %s as of revision %d into %s. The new cluster starts at revision %d.\n",
-			formatCount(int(restored.KeyCount), "key"), restored.BackupRevision, target.DataDirectory, restored.Revision)
-		text += describeRequiredVoters(restored.VoterCount)
-		if target.Revision == 0 {
-			text += "Prepare every other member with the same file and revision, then start them all:\n  " +
-				formatCommand(append(nextCommand, "--revision", strconv.FormatInt(int64(restored.Revision), 10), "--data-dir", "DIR")) + "\n"
-		}
-		return a.printResult(restoredBackupRecord(restored), text)
-	}
-	return command
 }

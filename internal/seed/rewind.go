@@ -2,6 +2,7 @@ package seed
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,6 +24,9 @@ const (
 	rewindTimeOffset = 2 * time.Millisecond
 )
 
+// ErrNoState reports a time that selects no revision.
+var ErrNoState = errors.New("has no state")
+
 // CheckBackupTime refuses a time after the backup was saved, for which it would yield an earlier state unnoticed.
 func CheckBackupTime(manifest backup.Manifest, at time.Time) error {
 	// Printed times are rounded up to a millisecond.
@@ -38,8 +42,15 @@ func findRevision(store *mvcc.Store, at time.Time) (kv.Revision, error) {
 	response, err := store.ResolveTime(&historypb.ResolveTimeRequest{Query: query})
 	if err != nil {
 		window, _ := store.GetRetention()
-		return 0, fmt.Errorf("the backup, whose history starts at %s, has no state for %s: %s",
-			historypb.FormatTime(time.Unix(0, window.GetOldestCommitUnixNanos())), historypb.FormatTime(at), err.Error())
+		return 0, fmt.Errorf(
+			"the backup, whose history starts at %s, %w for %s: %s",
+			historypb.FormatTime(
+				time.Unix(0, window.GetOldestCommitUnixNanos()),
+			),
+			ErrNoState,
+			historypb.FormatTime(at),
+			err.Error(),
+		)
 	}
 	return kv.Revision(response.Revision), nil
 }
@@ -138,7 +149,11 @@ func rewindKeys(
 		deletion := &pb.DeleteRangeRequest{Key: []byte(key)}
 		operation := &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: deletion}}
 		if source.Exists() && !store.HasLeaseEnded(&source) {
-			put := &pb.PutRequest{Key: []byte(key), Value: source.Value, Lease: int64(cmp.Or(substitutes[key], source.Lease))}
+			put := &pb.PutRequest{
+				Key:   []byte(key),
+				Value: source.Value,
+				Lease: int64(cmp.Or(substitutes[key], source.Lease)),
+			}
 			operation.Request = &pb.RequestOp_RequestPut{RequestPut: put}
 		}
 		request.Success = append(request.Success, operation)

@@ -79,7 +79,12 @@ func prepareStore(content Content, target Target, at *time.Time) (restored Resto
 		restored.BackupRevision, err = findRevision(store, *at)
 	}
 	if err == nil {
-		restored.SubstitutedKeyCount, err = rewindStore(content.Engine, store, restored.BackupRevision, restored.Revision)
+		restored.SubstitutedKeyCount, err = rewindStore(
+			content.Engine,
+			store,
+			restored.BackupRevision,
+			restored.Revision,
+		)
 	}
 	if err != nil {
 		return restored, err
@@ -121,8 +126,10 @@ func readBackupInto(
 			return nil, err
 		}
 		if store.IsMigrating() {
-			return nil, errors.New("the backup was saved before the cutover of a migration, when only etcd had all writes; " +
-				"use a snapshot of etcd, or a later backup or another survivor if the cutover has completed since")
+			return nil, errors.New(
+				"the backup was saved before the cutover of a migration, when only etcd had all writes; " +
+					"use a snapshot of etcd, or a later backup or another survivor if the cutover has completed since",
+			)
 		}
 		voterCount = cmp.Or(description.VoterCount, voterCount)
 		err = use(Content{Description: description, Engine: engine, Store: store, VoterCount: voterCount})
@@ -139,7 +146,12 @@ type Imported struct {
 
 // ImportEtcd prepares target with the keys and leases of the etcd snapshot at path. The result has the resolved
 // Target.VoterCount.
-func ImportEtcd(ctx context.Context, path string, target Target, options etcdimport.Options) (result Imported, err error) {
+func ImportEtcd(
+	ctx context.Context,
+	path string,
+	target Target,
+	options etcdimport.Options,
+) (result Imported, err error) {
 	err = seedDirectory(target, func(fileSystem vfs.FS, enginePath string) (bootstrap.Seed, error) {
 		err := updateEngine(fileSystem, enginePath, func(engine storage.Engine) (_ []byte, err error) {
 			result.Result, err = etcdimport.Import(ctx, path, engine, options)
@@ -148,16 +160,24 @@ func ImportEtcd(ctx context.Context, path string, target Target, options etcdimp
 			}
 			return mvcc.BuildImportStateWithAccess(result.Revision, 0, result.LeaseTTLs, result.Access), err
 		})
-		// The digest differs from that of an import without a start revision, whose founder would not advance its state.
+		// The digest differs from that of an import without a start revision, whose founder would not advance its
+		// state.
 		digest := fmt.Sprintf("etcd snapshot %.16x with a start revision", result.Checksum)
 		result.VoterCount = cmp.Or(target.VoterCount, result.VoterCount)
-		return bootstrap.Seed{Digest: digest, StartRevision: int64(result.StartRevision), MinVoterCount: result.VoterCount}, err
+		return bootstrap.Seed{
+			Digest:        digest,
+			StartRevision: int64(result.StartRevision),
+			MinVoterCount: result.VoterCount,
+		}, err
 	})
 	return result, err
 }
 
 // seedDirectory names the files of writeEngine only once it has succeeded.
-func seedDirectory(target Target, writeEngine func(fileSystem vfs.FS, enginePath string) (bootstrap.Seed, error)) error {
+func seedDirectory(
+	target Target,
+	writeEngine func(fileSystem vfs.FS, enginePath string) (bootstrap.Seed, error),
+) error {
 	if err := checkRequestedRevision(target.Revision); err != nil {
 		return err
 	}

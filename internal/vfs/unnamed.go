@@ -36,6 +36,20 @@ func (f *UnnamedFile) Publish(path string) error {
 	return linkUnnamedFile(f.File, path)
 }
 
+// Link durably gives the file the name path. It fails with fs.ErrExist if that exists, on every file system.
+func (f *UnnamedFile) Link(path string) error {
+	err := f.Sync()
+	if err == nil && f.hasTemporaryName {
+		err = os.Link(f.Name(), path)
+	} else if err == nil {
+		err = linkUnnamedFile(f.File, path)
+	}
+	if err != nil {
+		return err
+	}
+	return f.syncName(path)
+}
+
 // Replace durably gives the file the name path, in place of any other file.
 func (f *UnnamedFile) Replace(path string) error {
 	err := f.Sync()
@@ -53,6 +67,10 @@ func (f *UnnamedFile) Replace(path string) error {
 	if err != nil {
 		return err
 	}
+	return f.syncName(path)
+}
+
+func (f *UnnamedFile) syncName(path string) error {
 	// The link count belongs to the inode.
 	return errors.Join(f.Sync(), OS{}.SyncDirectory(filepath.Dir(path)))
 }

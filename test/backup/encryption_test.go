@@ -56,7 +56,10 @@ func TestEncryptedBackupNeedsOneOfItsKeys(t *testing.T) {
 	restore := []string{"snapshot", "restore", "--data-dir", dataDirectory}
 	requireRevctlError(t, "pass the file of its key with --identity", append(restore, path)...)
 	requireRevctlError(t, "a key that is not in the file", append(restore, path, "--identity", other.path)...)
-	requireRevctlError(t, "expected the name of its file", append(restore, path, "--identity", first.identity.String())...)
+	requireRevctlError(
+		t,
+		"expected the name of its file",
+		append(restore, path, "--identity", first.identity.String())...)
 	require.NoError(t, os.WriteFile(path+".cut", content[:len(content)-1], 0o600))
 	requireRevctlError(t, "read backup "+path+".cut", append(restore, path+".cut", "--identity", first.path)...)
 	require.NoDirExists(t, filepath.Join(dataDirectory, "replica"))

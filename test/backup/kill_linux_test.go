@@ -19,13 +19,15 @@ import (
 	"github.com/voskar-cloud/revstore/internal/replica"
 )
 
-// hasWrittenFile reports whether the process has a file of at least minBytes open below directory, with or without a name.
+// hasWrittenFile reports whether the process has a file of at least minBytes open below directory, with or without a
+// name.
 func hasWrittenFile(processID int, directory string, minBytes int64) bool {
 	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", processID))
 	for _, path := range paths {
 		target, _ := os.Readlink(path)
 		info, err := os.Stat(path)
-		if err == nil && strings.HasPrefix(target, directory+"/") && info.Mode().IsRegular() && info.Size() >= minBytes {
+		if err == nil && strings.HasPrefix(target, directory+"/") && info.Mode().IsRegular() &&
+			info.Size() >= minBytes {
 			return true
 		}
 	}
@@ -42,10 +44,14 @@ func listFiles(t *testing.T, directory string) (paths []string) {
 	return paths
 }
 
-// hasCompleteOutput reports whether paths has a backup, or the manifest of a restored store, whose files are then complete.
+// hasCompleteOutput reports whether paths has a backup, or the manifest of a restored store, whose files are then
+// complete.
 func hasCompleteOutput(directory string, paths []string) bool {
 	return slices.Contains(paths, filepath.Join(directory, "output")) ||
-		slices.Contains(paths, filepath.Join(replica.GetEnginePath(filepath.Join(directory, "output", "replica")), "MANIFEST"))
+		slices.Contains(
+			paths,
+			filepath.Join(replica.GetEnginePath(filepath.Join(directory, "output", "replica")), "MANIFEST"),
+		)
 }
 
 func TestKilledCommandLeavesNoFile(t *testing.T) {

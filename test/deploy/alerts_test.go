@@ -32,6 +32,7 @@ var healthySeries = seriesValues{
 	"revstore_alarms{}": "0x40", "revstore_member_file_failing{}": "0x40", "revstore_serving{}": "1x40",
 	"revstore_log_trusted{}": "1x40", "revstore_problems{}": "0x40", "revstore_disk_free_bytes{}": "1e11x40",
 	"revstore_disk_reserve_bytes{}": "1e9x40", "revstore_certificate_expiry_timestamp_seconds{}": "1e8x40",
+	"revstore_archive_point_timestamp_seconds{}": "0+60x40",
 }
 
 var faultsByAlert = map[string]seriesValues{
@@ -49,6 +50,7 @@ var faultsByAlert = map[string]seriesValues{
 	"RevstoreSlowDisk":              {fastSyncSeries: "0x40"},
 	"RevstoreDiskFilling":           {"revstore_disk_free_bytes{}": "1e11-2e9x40"},
 	"RevstoreQuotaNearlyReached":    {"etcd_mvcc_db_total_size_in_bytes{}": "90x40"},
+	"RevstoreArchiveStale":          {"revstore_archive_point_timestamp_seconds{}": "0+60x5 stale"},
 	"RevstoreCertificateExpiring":   {"revstore_certificate_expiry_timestamp_seconds{}": "86400x40"},
 }
 

@@ -33,7 +33,8 @@ func TestAlertsAndManualNameOnlyExportedMetrics(t *testing.T) {
 	text := processtest.ReadRepositoryFile(t, "docs/metrics.md")
 	for _, rule := range file.Groups[0].Rules {
 		require.NotEmpty(t, rule.Expr, rule.Alert)
-		text += " " + rule.Expr
+		// test/archive checks the metrics of archivers.
+		text += " " + strings.ReplaceAll(rule.Expr, "revstore_archive_", "")
 	}
 	requireMetricsExported(t, text, exported)
 }

@@ -111,6 +111,11 @@ func TestRevokedPeerReceivesNoWrites(t *testing.T) {
 	}, clustertest.Timeout, 50*time.Millisecond)
 	// The revoked member either refuses the read or lacks the key.
 	response, err := pb.NewKVClient(clustertest.NewClient(t, fixture.Cluster, members[0]).ActiveConnection()).Range(
-		clientv3.WithRequireLeader(ctx), &pb.RangeRequest{Key: []byte("key"), Serializable: true}, grpc.WaitForReady(true))
+		clientv3.WithRequireLeader(
+			ctx,
+		),
+		&pb.RangeRequest{Key: []byte("key"), Serializable: true},
+		grpc.WaitForReady(true),
+	)
 	require.Empty(t, response.GetKvs(), err)
 }

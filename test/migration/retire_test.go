@@ -41,11 +41,16 @@ func (f *fixture) killCutoverAt(method string, callCount int64) {
 	f.killProcess(cutover)
 }
 
-// requireRetiredEtcd checks that one of the two members of etcd has never started, and that a write fails.
+// requireRetiredEtcd checks that one of the two members of etcd has never started, that the other keeps its fence, and
+// that a write fails.
 func (f *fixture) requireRetiredEtcd() {
 	require.Eventually(f, func() bool {
 		members, err := f.etcd.MemberList(f.ctx, clientv3.WithSerializable())
 		return err == nil && len(members.Members) == 2 && (members.Members[0].Name == "" || members.Members[1].Name == "")
+	}, clustertest.Timeout, pollInterval)
+	require.Eventually(f, func() bool {
+		status, err := pb.NewMaintenanceClient(f.etcd.ActiveConnection()).Status(f.ctx, &pb.StatusRequest{})
+		return err == nil && strings.Contains(strings.Join(status.Errors, " "), pb.AlarmType_CORRUPT.String())
 	}, clustertest.Timeout, pollInterval)
 	request := &pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}
 	_, err := pb.NewKVClient(f.etcd.ActiveConnection()).DeleteRange(clientv3.WithRequireLeader(f.ctx), request)

@@ -1,0 +1,404 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/api/archivepb"
+	"github.com/voskar-cloud/revstore/internal/encryption"
+	"github.com/voskar-cloud/revstore/internal/objectstore"
+)
+
+const (
+	// idleInterval separates the points of a cluster in which nothing changes.
+	idleInterval = 30 * time.Second
+	// An archiver that has lost a number to another one takes over after takeoverIntervalCount intervals without a
+	// point.
+	takeoverIntervalCount = 3
+	// An archiver compares its last point with the archive's after each checkIntervalCount intervals.
+	checkIntervalCount = 30
+	errorLogInterval   = 10 * time.Second
+	markerContent      = "This is an archive of revstore. \"revctl archive status\" describes it.\n"
+)
+
+var (
+	errConflict    = errors.New("another archiver has written the next point")
+	errBaseDeleted = errors.New(
+		"the archive has lost its last base, so its new points cannot be restored; use another location",
+	)
+	// errGap reports that the cluster no longer has the events after the last point.
+	errGap = errors.New("the changes after the last point have left the history window")
+)
+
+// ForeignClusterError refuses a cluster other than that of the newest point.
+type ForeignClusterError struct{ ArchivedID, ClusterID uint64 }
+
+func (e *ForeignClusterError) Error() string {
+	return fmt.Sprintf(
+		"the archive is of cluster %x, but the endpoints belong to cluster %x",
+		e.ArchivedID,
+		e.ClusterID,
+	)
+}
+
+// Config configures Run.
+type Config struct {
+	Store  objectstore.Store
+	Client archivepb.ArchiveClient
+	// StartBackup begins the transfer of a backup. abortTransfer is called also after its end.
+	StartBackup func(ctx context.Context) (content io.Reader, abortTransfer func())
+	Recipients  encryption.Recipients
+	// Interval separates points, Retention is how long they stay restorable, and CallTimeout bounds each call of
+	// Client.
+	Interval, Retention, CallTimeout time.Duration
+	// ReplacedClusterID is another cluster whose archive this one may continue, or zero.
+	ReplacedClusterID uint64
+	Logger            *slog.Logger
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+}
+
+type archiver struct {
+	Config
+	reader Archive
+	// status has no Newest while the archive is empty.
+	status Status
+	// hasGap reports that the next point cannot continue status.Newest.
+	hasGap bool
+	// lastHash is the archivepb.Point.Hash of status.Newest, if this process has written that.
+	lastHash uint64
+	// upload is the next base, or nil. No periodic one starts before nextUploadTime.
+	upload         *baseUpload
+	nextUploadTime time.Time
+	// deletionLimits holds the newest sequence below which everything can be deleted.
+	deletionLimits chan int64
+
+	errorLog                    rate.Sometimes
+	pointTime                   prometheus.Gauge
+	uploadedBytes, failureCount prometheus.Counter
+}
+
+// Run archives a cluster until ctx ends, in which case it returns nil. It retries whatever can succeed later.
+func Run(ctx context.Context, config Config) error {
+	factory := promauto.With(config.Registerer)
+	a := &archiver{
+		Config: config, reader: Archive{Store: config.Store}, deletionLimits: make(chan int64, 1),
+		errorLog: rate.Sometimes{Interval: errorLogInterval},
+		pointTime: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "revstore_archive_point_timestamp_seconds", Help: "Unix time of the newest archived point, or 0.",
+		}),
+		uploadedBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "revstore_archive_uploaded_bytes_total", Help: "Size of the objects that were created.",
+		}),
+		failureCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "revstore_archive_failures_total", Help: "Number of failed attempts, which are repeated.",
+		}),
+	}
+	runCtx, cancel := context.WithCancel(ctx)
+	var deleter sync.WaitGroup
+	deleter.Go(func() { a.runDeletions(runCtx) })
+	err := a.checkConditionalWrites(runCtx)
+	if err == nil {
+		err = a.loadStatus(runCtx)
+	}
+	if err == nil {
+		err = a.archivePoints(runCtx)
+	}
+	cancel()
+	deleter.Wait()
+	a.discardUpload(ctx)
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// checkConditionalWrites fails for a store that would let two archivers replace each other's manifests.
+func (a *archiver) checkConditionalWrites(ctx context.Context) error {
+	ctx, cancel := limitRequest(ctx, 0)
+	defer cancel()
+	for range 2 {
+		err := a.Store.CreateObject(ctx, markerKey, []byte(markerContent))
+		if errors.Is(err, fs.ErrExist) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf(
+		"%s ignores If-None-Match, without which an archive is not safe; upgrade it, or use a directory",
+		a.Store,
+	)
+}
+
+// loadStatus adopts what other archivers have written.
+func (a *archiver) loadStatus(ctx context.Context) error {
+	newest, err := a.reader.readNewest(ctx)
+	if errors.Is(err, ErrEmpty) {
+		a.discardUpload(ctx)
+		a.status, a.hasGap = Status{}, true
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if a.status.Newest == nil || newest.BaseSequence != a.status.Newest.BaseSequence || a.hasGap {
+		bases, err := a.reader.listBases(ctx, newest)
+		if err != nil {
+			return err
+		}
+		a.discardUpload(ctx)
+		a.status.Bases = bases
+	}
+	a.hasGap, a.lastHash = false, 0
+	a.setNewest(newest)
+	return nil
+}
+
+func (a *archiver) setNewest(newest *Manifest) {
+	a.status.Newest = newest
+	a.status.Bases = slices.DeleteFunc(
+		a.status.Bases,
+		func(base *Manifest) bool { return base.Sequence < newest.OldestSequence },
+	)
+	a.pointTime.Set(float64(newest.Time.UnixMilli()) / 1000)
+	select {
+	case <-a.deletionLimits:
+	default:
+	}
+	a.deletionLimits <- a.status.Bases[0].Base.FirstSequence
+}
+
+func (a *archiver) getNextSequence() int64 {
+	if a.status.Newest == nil {
+		return 1
+	}
+	return a.status.Newest.Sequence + 1
+}
+
+func (a *archiver) recordFailure(ctx context.Context, message string, err error) {
+	if ctx.Err() == nil {
+		a.failureCount.Inc()
+		a.errorLog.Do(func() { a.Logger.Warn(message, "error", err) })
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+func (a *archiver) archivePoints(ctx context.Context) error {
+	for count := 1; ctx.Err() == nil; count++ {
+		startTime := time.Now()
+		err := a.archivePoint(ctx)
+		if err == nil && count%checkIntervalCount == 0 {
+			err = a.checkNewest(ctx)
+		}
+		_, isForeign := errors.AsType[*ForeignClusterError](err)
+		switch {
+		case isForeign, errors.Is(err, errBaseDeleted):
+			return err
+		case status.Code(err) == codes.Unimplemented:
+			return errors.New("a server does not support archiving; it is etcd, or an earlier release of revstore")
+		case errors.Is(err, errGap):
+			a.Logger.Warn("starting a new base, after a gap", "cause", err)
+			a.discardUpload(ctx)
+			a.hasGap = true
+		case errors.Is(err, errConflict):
+			a.waitForTakeover(ctx)
+		case err != nil:
+			a.recordFailure(ctx, "cannot archive a point", err)
+		}
+		_ = sleep(ctx, a.Interval-time.Since(startTime))
+	}
+	return ctx.Err()
+}
+
+// checkNewest detects points that nobody would restore. After a long pause, this archiver can have reused numbers that
+// another one has already deleted.
+func (a *archiver) checkNewest(ctx context.Context) error {
+	newest, err := a.reader.readNewest(ctx)
+	if err == nil && newest.Sequence > a.status.Newest.Sequence {
+		return errConflict
+	}
+	if err == nil {
+		_, err = a.reader.readBase(ctx, a.status.Newest.BaseSequence)
+	}
+	if errors.Is(err, ErrEmpty) || errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", errBaseDeleted, err)
+	}
+	return err
+}
+
+// waitForTakeover returns once the other archiver has stopped writing points.
+func (a *archiver) waitForTakeover(ctx context.Context) {
+	a.Logger.Debug("another archiver is active")
+	for seenSequence := int64(0); ctx.Err() == nil; _ = sleep(ctx, takeoverIntervalCount*a.Interval) {
+		if err := a.loadStatus(ctx); err != nil {
+			a.recordFailure(ctx, "cannot read the archive", err)
+		} else if seenSequence == a.getNextSequence() {
+			return
+		} else {
+			seenSequence = a.getNextSequence()
+		}
+	}
+}
+
+func (a *archiver) getPoint(ctx context.Context) (*archivepb.Point, error) {
+	ctx, cancel := context.WithTimeout(ctx, a.CallTimeout)
+	defer cancel()
+	point, err := a.Client.GetPoint(ctx, &archivepb.GetPointRequest{}, acceptAnySize)
+	newest := a.status.Newest
+	switch {
+	case err != nil || newest == nil || point.ClusterId == newest.ClusterID:
+		return point, err
+	case newest.ClusterID != a.ReplacedClusterID:
+		return nil, &ForeignClusterError{newest.ClusterID, point.ClusterId}
+	case !a.hasGap:
+		return nil, fmt.Errorf("%w: the cluster was replaced", errGap)
+	}
+	return point, nil
+}
+
+// archivePoint uploads the changes up to the present and their manifest, which also lists a base that is complete.
+func (a *archiver) archivePoint(ctx context.Context) error {
+	// The point must not precede the base, so it is requested afterwards.
+	base, err := a.getCompletedBase(ctx)
+	if err != nil {
+		return err
+	}
+	point, err := a.getPoint(ctx)
+	if err != nil {
+		return err
+	}
+	manifest, previous := a.newManifest(point, base), a.status.Newest
+	var archivedRevision int64
+	switch {
+	case base != nil && (a.upload.clusterID != point.ClusterId || base.Revision > point.Revision):
+		return fmt.Errorf("%w: the base is of another cluster", errGap)
+	case a.hasGap:
+		archivedRevision = base.Revision
+	default:
+		archivedRevision = previous.Revision
+		a.startUploadIfDue(ctx, manifest.Time)
+		if base == nil && point.Hash == a.lastHash && manifest.Time.Sub(previous.Time) < idleInterval {
+			return nil
+		}
+	}
+	manifest.Changes, err = a.uploadChanges(ctx, point, archivedRevision)
+	if errors.Is(rpctypes.Error(err), rpctypes.ErrCompacted) {
+		err = errGap
+	}
+	if err == nil {
+		manifest.ChangeBytes += sumSizes(manifest.Changes)
+		err = a.commitManifest(ctx, manifest)
+	}
+	if err != nil {
+		if ctx.Err() == nil { // Otherwise the manifest may exist.
+			a.deleteFiles(ctx, manifest.Changes)
+		}
+		return err
+	}
+	if base != nil {
+		a.Logger.Info(
+			"archived a base",
+			"point",
+			manifest.Sequence,
+			"revision",
+			base.Revision,
+			"bytes",
+			base.GetSizeBytes(),
+		)
+		a.status.Bases, a.upload = append(a.status.Bases, manifest), nil
+	}
+	a.hasGap, a.lastHash = false, point.Hash
+	a.setNewest(manifest)
+	return nil
+}
+
+// newManifest leaves the changes unset. base may be nil unless a.hasGap.
+func (a *archiver) newManifest(point *archivepb.Point, base *Base) *Manifest {
+	manifest := &Manifest{
+		FormatVersion: formatVersion,
+		Sequence:      a.getNextSequence(),
+		ClusterID:     point.ClusterId,
+		Revision:      point.Revision,
+		Time:          time.Unix(0, point.UnixNanos).UTC(),
+		VoterCount:    int(point.VoterCount),
+		Base:          base,
+	}
+	manifest.BaseSequence, manifest.OldestSequence = manifest.Sequence, manifest.Sequence
+	previous := a.status.Newest
+	if previous == nil {
+		return manifest
+	}
+	manifest.PreviousChecksum, manifest.OldestSequence = previous.Checksum, a.findOldestSequence(manifest.Time)
+	if manifest.Time.Before(previous.Time) {
+		manifest.Time = previous.Time
+	}
+	if base == nil {
+		manifest.BaseSequence, manifest.ChangeBytes = previous.BaseSequence, previous.ChangeBytes
+		return manifest
+	}
+	base.PreviousSequence = previous.BaseSequence
+	if a.hasGap {
+		base.GapStartTime = previous.Time
+	}
+	return manifest
+}
+
+// commitManifest fails only with errConflict, or when ctx ends. It repeats an attempt whose outcome is unknown.
+func (a *archiver) commitManifest(ctx context.Context, manifest *Manifest) error {
+	content, err := encodeManifest(manifest)
+	if err != nil {
+		return err
+	}
+	key := formatManifestKey(manifest.Sequence)
+	createOrCompare := func() error {
+		ctx, cancel := limitRequest(ctx, int64(len(content)))
+		defer cancel()
+		err := a.Store.CreateObject(ctx, key, content)
+		if !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		stored, err := a.Store.ReadObject(ctx, key)
+		if err == nil && !bytes.Equal(stored, content) {
+			return errConflict
+		}
+		return err
+	}
+	for {
+		err := createOrCompare()
+		if err == nil {
+			a.uploadedBytes.Add(float64(len(content)))
+		}
+		if err == nil || errors.Is(err, errConflict) {
+			return err
+		}
+		a.recordFailure(ctx, "cannot write a manifest", err)
+		if err := sleep(ctx, a.Interval); err != nil {
+			if manifest.Base != nil {
+				a.upload = nil // The manifest may exist, so its base must not be deleted.
+			}
+			return err
+		}
+	}
+}

@@ -1,0 +1,213 @@
+package archive
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/api/archivepb"
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/storage"
+)
+
+// partConcurrency is the number of parts of a base that are transferred at once.
+const partConcurrency = 4
+
+// Point is the backup.Source of one manifest.
+type Point struct {
+	*Manifest
+	// Newest is the last manifest that was considered.
+	Newest  *Manifest
+	archive Archive
+	base    *Base
+	// changes follow the base.
+	changes []File
+}
+
+// SelectPoint returns the first point at or after at, or the last one if at is nil. It ignores those after maxSequence,
+// unless that is zero.
+func (a Archive) SelectPoint(ctx context.Context, maxSequence int64, at *time.Time) (point *Point, err error) {
+	point = &Point{archive: a}
+	if maxSequence == 0 {
+		point.Newest, err = a.readNewest(ctx)
+	} else {
+		point.Newest, err = a.readManifest(ctx, maxSequence)
+	}
+	point.Manifest = point.Newest
+	if err == nil && at != nil {
+		point.Manifest, err = a.findManifest(ctx, point.Newest, *at)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return point, point.listFiles(ctx)
+}
+
+func (a Archive) findManifest(ctx context.Context, newest *Manifest, at time.Time) (*Manifest, error) {
+	// Printed times are rounded up to a millisecond.
+	if at.Sub(newest.Time) > time.Millisecond {
+		return nil, fmt.Errorf("%s ends before that time, at %s", a.Store, historypb.FormatTime(newest.Time))
+	}
+	found := newest
+	for low := newest.OldestSequence; low < found.Sequence; {
+		middle, err := a.readManifest(ctx, low+(found.Sequence-low)/2)
+		if err != nil {
+			return nil, err
+		}
+		if middle.Time.Before(at) {
+			low = middle.Sequence + 1
+		} else {
+			found = middle
+		}
+	}
+	return found, nil
+}
+
+func (p *Point) listFiles(ctx context.Context) error {
+	baseManifest, err := p.archive.readBase(ctx, p.BaseSequence)
+	if err != nil {
+		return err
+	}
+	p.base = baseManifest.Base
+	for manifest, err := range p.archive.readChain(ctx, p.base.FirstSequence, p.Manifest) {
+		if err != nil {
+			return err
+		}
+		p.changes = append(p.changes, manifest.Changes...)
+		p.archive.reportProgress(
+			"Read manifests",
+			int(manifest.Sequence-p.base.FirstSequence),
+			int(p.Sequence-p.base.FirstSequence),
+		)
+	}
+	return nil
+}
+
+// ExplainMissingTime returns why the history of the point may not reach back to an earlier time, or "".
+func (p *Point) ExplainMissingTime() string {
+	switch {
+	case p.Sequence == p.Newest.OldestSequence:
+		return "The archive's oldest point is at " + historypb.FormatTime(p.Time) + "."
+	case p.Base != nil && !p.Base.GapStartTime.IsZero():
+		return fmt.Sprintf("The archive has a gap from %s to %s.",
+			historypb.FormatTime(p.Base.GapStartTime), historypb.FormatTime(p.Time))
+	}
+	return ""
+}
+
+func (p *Point) String() string { return fmt.Sprintf("of point %d", p.BaseSequence) }
+
+// OpenBackup implements backup.Source.
+func (p *Point) OpenBackup(ctx context.Context) (io.ReadCloser, error) {
+	reader, writer := io.Pipe()
+	readPart := func(ctx context.Context, index int) ([]byte, error) {
+		return p.archive.readContent(ctx, p.base.Parts[index])
+	}
+	go func() {
+		doneCount := 0
+		for content, err := range loadInOrder(ctx, len(p.base.Parts), partConcurrency, readPart) {
+			if err == nil {
+				_, err = writer.Write(content)
+			}
+			if err != nil {
+				writer.CloseWithError(err)
+				return
+			}
+			doneCount++
+			p.archive.reportProgress("Read parts of the base", doneCount, len(p.base.Parts))
+		}
+		_ = writer.Close() // It never fails.
+	}()
+	return reader, nil
+}
+
+// AppendChanges implements backup.Source.
+func (p *Point) AppendChanges(ctx context.Context, engine storage.Engine, description *backup.Description) error {
+	if description.ClusterID != p.ClusterID || int64(engine.GetRevision()) != p.base.Revision {
+		return p.archive.wrapError(
+			formatManifestKey(p.BaseSequence),
+			fmt.Errorf("%w: its base holds cluster %x at revision %d",
+				ErrDamaged, description.ClusterID, engine.GetRevision()),
+		)
+	}
+	state, err := mvcc.DescribeState(description.StoreState)
+	if err != nil {
+		return err
+	}
+	engine.SetClusterVersion(state.ClusterVersion)
+	readFile := func(ctx context.Context, index int) (changeFile, error) {
+		return p.archive.readChanges(ctx, p.changes[index])
+	}
+	replay, doneCount := newReplayer(engine), 0
+	for file, err := range loadInOrder(ctx, len(p.changes), fileConcurrency, readFile) {
+		if err == nil {
+			err = p.archive.wrapError(p.changes[doneCount].Key, replay.appendEvents(file.events))
+		}
+		if err != nil {
+			return err
+		}
+		description.StoreState = file.state
+		doneCount++
+		p.archive.reportProgress("Applied files of changes", doneCount, len(p.changes))
+	}
+	state, err = mvcc.DescribeState(description.StoreState)
+	if err != nil {
+		return p.archive.wrapError(p.changes[doneCount-1].Key, err)
+	}
+	if state.PurgeRevision != 0 {
+		engine.SetBaseRevision(state.PurgeRevision, true)
+	}
+	if description.StoreState, err = p.copyNewestAccess(ctx, description.StoreState); err != nil {
+		return err
+	}
+	// Founders compare the checksum. The newest manifest determines all earlier ones.
+	description.CreateTime, description.VoterCount = p.Time, p.VoterCount
+	description.Checksum, _ = hex.DecodeString(p.Newest.Checksum) // It was computed, not read.
+	return engine.Publish()
+}
+
+// copyNewestAccess keeps an earlier point from reviving a user, a password or a permission.
+func (p *Point) copyNewestAccess(ctx context.Context, state []byte) ([]byte, error) {
+	if p.Manifest == p.Newest {
+		return state, nil
+	}
+	newest, err := p.archive.readChanges(ctx, p.Newest.Changes[len(p.Newest.Changes)-1])
+	if err != nil {
+		return nil, err
+	}
+	return mvcc.CopyAccess(state, newest.state)
+}
+
+// changeFile is a decoded archivepb.ChangeFile.
+type changeFile struct {
+	events []event
+	state  []byte
+}
+
+// decoder is shared. NewReader fails only for invalid options.
+var decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
+
+func (a Archive) readChanges(ctx context.Context, file File) (decoded changeFile, err error) {
+	content, err := a.readContent(ctx, file)
+	if err != nil {
+		return decoded, err
+	}
+	var message archivepb.ChangeFile
+	if content, err = decoder.DecodeAll(content, nil); err == nil {
+		err = proto.Unmarshal(content, &message)
+	}
+	decoded.state = message.State
+	for _, page := range message.Pages {
+		if err == nil {
+			decoded.events, err = decodePage(decoded.events, page)
+		}
+	}
+	return decoded, a.wrapError(file.Key, err)
+}

@@ -1,0 +1,110 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// deletionBatchCount is the number of keys that are listed before they are deleted.
+const deletionBatchCount = 1000
+
+// findOldestSequence returns the newest base from which every point of the retention period can be restored. It takes
+// the earlier of two clocks, so one that is ahead expires nothing.
+func (a *archiver) findOldestSequence(clusterTime time.Time) int64 {
+	oldest := a.status.Bases[0]
+	for _, base := range a.status.Bases {
+		if min(clusterTime.Sub(base.Time), time.Since(base.Time)) >= a.Retention {
+			oldest = base
+		}
+	}
+	return oldest.Sequence
+}
+
+// runDeletions deletes what a manifest has declared expired, including the files that killed archivers have left there.
+func (a *archiver) runDeletions(ctx context.Context) {
+	for deletedLimit := int64(1); ; {
+		var limit int64
+		select {
+		case limit = <-a.deletionLimits:
+		case <-ctx.Done():
+			return
+		}
+		if limit <= deletedLimit {
+			continue
+		}
+		err := errors.Join(
+			a.deleteBelow(ctx, limit, dataDirectory, "", parseDataKey),
+			a.deleteBelow(ctx, limit, manifestDirectory, formatManifestKey(limit), parseManifestKey))
+		if err == nil {
+			deletedLimit = limit
+		} else {
+			a.recordFailure(ctx, "cannot delete expired files", err)
+			_ = sleep(ctx, baseRetryIntervalCount*a.Interval)
+		}
+	}
+}
+
+// deleteBelow deletes the keys of directory after afterKey, up to the first whose sequence is not below limit.
+func (a *archiver) deleteBelow(
+	ctx context.Context, limit int64, directory, afterKey string, parseKey func(string) (int64, bool),
+) error {
+	for {
+		listCtx, cancel := limitRequest(ctx, 0)
+		keys, err := listExpiredKeys(a.Store.ListKeys(listCtx, directory, afterKey), limit, parseKey)
+		cancel()
+		if err != nil || len(keys) == 0 {
+			return err
+		}
+		if err := a.deleteObjects(ctx, keys); err != nil {
+			return err
+		}
+		afterKey = keys[len(keys)-1]
+	}
+}
+
+func listExpiredKeys(
+	listed iter.Seq2[string, error],
+	limit int64,
+	parseKey func(string) (int64, bool),
+) (keys []string, _ error) {
+	for key, err := range listed {
+		sequence, isValid := parseKey(key)
+		if err != nil || isValid && sequence >= limit || len(keys) == deletionBatchCount {
+			return keys, err
+		}
+		if isValid {
+			keys = append(keys, key)
+		}
+	}
+	return keys, nil
+}
+
+func (a *archiver) deleteObjects(ctx context.Context, keys []string) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(fileConcurrency)
+	for _, key := range keys {
+		group.Go(func() error {
+			ctx, cancel := limitRequest(ctx, 0)
+			defer cancel()
+			return a.Store.DeleteObject(ctx, key)
+		})
+	}
+	return group.Wait()
+}
+
+// deleteFiles tries to delete files that no manifest lists, also after ctx has ended. Those that remain expire.
+func (a *archiver) deleteFiles(ctx context.Context, files []File) {
+	var keys []string
+	for _, file := range files {
+		if file.Key != "" {
+			keys = append(keys, file.Key)
+		}
+	}
+	ctx, cancel := limitRequest(context.WithoutCancel(ctx), 0)
+	defer cancel()
+	_ = a.deleteObjects(ctx, keys)
+}

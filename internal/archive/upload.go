@@ -1,0 +1,245 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/api/archivepb"
+	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+)
+
+const (
+	// partBytes and changeFileBytes bound the content of a file, and so the memory of archivers and restores.
+	partBytes       = 16 << 20
+	changeFileBytes = 8 << 20
+	// A base follows after maxBaseInterval, or once the changes have changesPerBase times its size and minChangeBytes.
+	// That bounds the replay of a restore, and adds a quarter to the uploads.
+	maxBaseInterval = 24 * time.Hour
+	changesPerBase  = 4
+	minChangeBytes  = 256 << 20
+	// A failed periodic base is repeated after baseRetryIntervalCount intervals.
+	baseRetryIntervalCount = 60
+	maxUploadAttemptCount  = 3
+)
+
+var (
+	acceptAnySize = grpc.MaxCallRecvMsgSize(math.MaxInt32)
+	// encoder is shared. NewWriter fails only for invalid options.
+	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+)
+
+// uploadFile encrypts and stores content. After an error, the object of the result may exist.
+func (a *archiver) uploadFile(ctx context.Context, sequence int64, content []byte) (file File, err error) {
+	stored := bytes.NewBuffer(make([]byte, 0, len(content)+len(content)/1024+bytes.MinRead))
+	writer, err := a.Recipients.NewWriter(stored)
+	if err != nil {
+		return file, err
+	}
+	if _, err := writer.Write(content); err != nil {
+		return file, err
+	}
+	if err := writer.Close(); err != nil {
+		return file, err
+	}
+	file = File{Key: newDataKey(sequence), SizeBytes: int64(stored.Len()), Checksum: computeChecksum(stored.Bytes())}
+	for range maxUploadAttemptCount {
+		requestCtx, cancel := limitRequest(ctx, file.SizeBytes*partConcurrency)
+		err = a.Store.CreateObject(requestCtx, file.Key, stored.Bytes())
+		cancel()
+		// Only an earlier attempt can have used the key.
+		if err == nil || errors.Is(err, fs.ErrExist) {
+			a.uploadedBytes.Add(float64(file.SizeBytes))
+			return file, nil
+		}
+	}
+	return file, err
+}
+
+// uploadChanges stores the events after archivedRevision, and the state of point. It returns its files also with an
+// error.
+func (a *archiver) uploadChanges(
+	ctx context.Context,
+	point *archivepb.Point,
+	archivedRevision int64,
+) (files []File, _ error) {
+	if point.Revision < archivedRevision {
+		return nil, fmt.Errorf("%w: the cluster is at revision %d, below %d", errGap, point.Revision, archivedRevision)
+	}
+	var request *archivepb.ReadChangesRequest
+	if point.Revision > archivedRevision {
+		request = &archivepb.ReadChangesRequest{MinRevision: archivedRevision + 1, MaxRevision: point.Revision}
+	}
+	for {
+		message := &archivepb.ChangeFile{}
+		for sizeBytes := 0; request != nil && sizeBytes < changeFileBytes; {
+			response, err := a.readPage(ctx, request, point.ClusterId)
+			if err != nil {
+				return files, err
+			}
+			message.Pages, request, sizeBytes = append(
+				message.Pages,
+				response.Page,
+			), response.Next, sizeBytes+len(
+				response.Page,
+			)
+		}
+		if request == nil {
+			message.State = point.State
+		}
+		encoded, err := proto.Marshal(message)
+		if err != nil {
+			return files, err
+		}
+		file, err := a.uploadFile(ctx, a.getNextSequence(), encoder.EncodeAll(encoded, nil))
+		if files = append(files, file); err != nil || request == nil {
+			return files, err
+		}
+	}
+}
+
+func (a *archiver) readPage(
+	ctx context.Context, request *archivepb.ReadChangesRequest, clusterID uint64,
+) (*archivepb.ReadChangesResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, a.CallTimeout)
+	defer cancel()
+	response, err := a.Client.ReadChanges(ctx, request, acceptAnySize)
+	if err == nil && response.ClusterId != clusterID {
+		return nil, fmt.Errorf("the endpoints belong to two clusters, %x and %x", clusterID, response.ClusterId)
+	}
+	return response, err
+}
+
+// baseUpload copies a backup in the background, while points continue.
+type baseUpload struct {
+	cancel context.CancelFunc
+	// The fields below are valid once done is closed.
+	done      chan struct{}
+	base      Base
+	clusterID uint64
+	err       error
+}
+
+func (a *archiver) startUpload(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	upload := &baseUpload{cancel: cancel, done: make(chan struct{})}
+	upload.base = Base{FirstSequence: a.getNextSequence(), Recipients: a.Recipients.ListKeys()}
+	a.upload = upload
+	go func() {
+		defer close(upload.done)
+		defer cancel()
+		upload.err = a.uploadBackup(ctx, upload)
+	}()
+}
+
+func (a *archiver) startUploadIfDue(ctx context.Context, now time.Time) {
+	current := a.status.Bases[len(a.status.Bases)-1]
+	isDue := now.Sub(current.Time) >= min(maxBaseInterval, a.Retention) ||
+		a.status.Newest.ChangeBytes >= max(minChangeBytes, changesPerBase*current.Base.GetSizeBytes()) ||
+		!slices.Equal(current.Base.Recipients, a.Recipients.ListKeys())
+	if isDue && a.upload == nil && time.Now().After(a.nextUploadTime) {
+		a.startUpload(ctx)
+	}
+}
+
+// getCompletedBase returns a copy of the base of a.upload, or nil. After a gap it starts one and waits for it.
+func (a *archiver) getCompletedBase(ctx context.Context) (*Base, error) {
+	if a.hasGap && a.upload == nil {
+		// A cluster that cannot be archived gets no base.
+		if _, err := a.getPoint(ctx); err != nil {
+			return nil, err
+		}
+		a.startUpload(ctx)
+	}
+	if a.upload == nil {
+		return nil, nil
+	}
+	if a.hasGap {
+		<-a.upload.done
+	}
+	select {
+	case <-a.upload.done:
+	default:
+		return nil, nil
+	}
+	if err := a.upload.err; err != nil {
+		a.discardUpload(ctx)
+		a.nextUploadTime = time.Now().Add(baseRetryIntervalCount * a.Interval)
+		return nil, fmt.Errorf("upload a base: %w", err)
+	}
+	return new(a.upload.base), nil
+}
+
+// discardUpload deletes a.upload, which no manifest lists.
+func (a *archiver) discardUpload(ctx context.Context) {
+	if a.upload != nil {
+		a.upload.cancel()
+		<-a.upload.done
+		a.deleteFiles(ctx, a.upload.base.Parts)
+		a.upload = nil
+	}
+}
+
+// uploadBackup sets upload.base.Parts also after an error.
+func (a *archiver) uploadBackup(ctx context.Context, upload *baseUpload) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(partConcurrency)
+	var parts []*File
+	writer := &partWriter{uploadPart: func(content []byte) {
+		part := &File{}
+		parts = append(parts, part)
+		group.Go(func() (err error) {
+			*part, err = a.uploadFile(ctx, upload.base.FirstSequence, content)
+			return err
+		})
+	}}
+	content, abortTransfer := a.StartBackup(ctx)
+	description, err := backup.VerifyStream(io.TeeReader(content, writer))
+	abortTransfer()
+	if err == nil {
+		writer.flushPart()
+	}
+	err = cmp.Or(group.Wait(), err)
+	for _, part := range parts {
+		upload.base.Parts = append(upload.base.Parts, *part)
+	}
+	if err != nil {
+		return err
+	}
+	state, err := mvcc.DescribeState(description.StoreState)
+	upload.base.Revision, upload.clusterID = int64(state.Revision), description.ClusterID
+	return err
+}
+
+// partWriter passes on its input in parts of at least partBytes.
+type partWriter struct {
+	uploadPart func(content []byte)
+	content    []byte
+}
+
+func (w *partWriter) Write(data []byte) (int, error) {
+	if w.content = append(w.content, data...); len(w.content) >= partBytes {
+		w.flushPart()
+		w.content = make([]byte, 0, partBytes+len(data))
+	}
+	return len(data), nil
+}
+
+func (w *partWriter) flushPart() {
+	if len(w.content) > 0 {
+		w.uploadPart(w.content)
+	}
+}

@@ -1,0 +1,136 @@
+package mvcc
+
+import (
+	"bytes"
+	"context"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/api/archivepb"
+	"github.com/voskar-cloud/revstore/internal/auth"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mvcc/lease"
+	"github.com/voskar-cloud/revstore/internal/storage"
+)
+
+const (
+	// changePageBytes is the size after which a page of ReadChanges ends.
+	changePageBytes = 512 << 10
+	pageEventsField = 1
+)
+
+// pointRequest is shared by the calls of CapturePoint that wait for the same Apply.
+type pointRequest struct {
+	done  chan struct{}
+	point *archivepb.Point
+	// getState encodes point.State, off the apply goroutine.
+	getState func() []byte
+}
+
+// CapturePoint returns the state at the end of an Apply that ends after this call has begun. It leaves the fields unset
+// that describe the cluster.
+func (s *Store) CapturePoint(ctx context.Context) (*archivepb.Point, error) {
+	var request *pointRequest
+	for request == nil {
+		s.pointRequest.CompareAndSwap(nil, &pointRequest{done: make(chan struct{})})
+		request = s.pointRequest.Load()
+	}
+	select {
+	case <-request.done:
+		point := proto.CloneOf(request.point)
+		point.State = request.getState()
+		return point, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// answerPointRequest runs at the end of Apply.
+func (s *Store) answerPointRequest() {
+	if s.pointRequest.Load() == nil || s.clusterUnixNanos.Load() == 0 {
+		return
+	}
+	request := s.pointRequest.Swap(nil)
+	request.point = &archivepb.Point{
+		Revision: int64(s.applier.revision), UnixNanos: max(s.clusterUnixNanos.Load(), s.applier.commitUnixNanos),
+		Hash: s.applier.hash,
+	}
+	appendState := s.CaptureState()
+	request.getState = sync.OnceValue(func() []byte { return appendState(nil) })
+	close(request.done)
+}
+
+// ReadChanges implements that method of the Archive service, apart from the cluster id. It rebuilds no value that is
+// stored as a delta.
+func (s *Store) ReadChanges(request *archivepb.ReadChangesRequest) (*archivepb.ReadChangesResponse, error) {
+	view := s.acquireView()
+	defer view.Release()
+	query := storage.EventQuery{
+		MinRevision: kv.Revision(request.MinRevision), MaxRevision: kv.Revision(request.MaxRevision),
+		AfterKey: request.AfterKey, AcceptsDelta: func([]byte) bool { return true }, ReadAheadBytes: changePageBytes,
+	}
+	response := &archivepb.ReadChangesResponse{}
+	switch {
+	case query.MinRevision < view.window.getOldestWatchRevision():
+		return nil, rpctypes.ErrGRPCCompacted
+	case query.MaxRevision > view.GetRevision():
+		return nil, rpctypes.ErrGRPCFutureRev
+	case query.MinRevision > query.MaxRevision:
+		return response, nil
+	}
+	var (
+		previous kv.RevisionHeader
+		message  archivepb.Event
+	)
+	err := view.ScanEvents(query, func(header *kv.RevisionHeader, event *kv.Event) bool {
+		current := &event.Current
+		message.RevisionStep = int64(header.Revision - previous.Revision)
+		message.CommitNanosStep, message.RestoredFrom = header.CommitUnixNanos-previous.CommitUnixNanos, int64(
+			header.RestoredFrom,
+		)
+		message.Key, message.Version, message.Lease = current.Key, current.Version, int64(current.Lease)
+		message.Value, message.ValueDelta, previous = current.Value, event.Delta, *header
+		if len(event.Delta) > 0 {
+			message.Value = nil
+		}
+		response.Page = protowire.AppendTag(response.Page, pageEventsField, protowire.BytesType)
+		response.Page = protowire.AppendVarint(response.Page, uint64(proto.Size(&message)))
+		response.Page, _ = proto.MarshalOptions{
+			UseCachedSize: true,
+		}.MarshalAppend(
+			response.Page,
+			&message,
+		) // No field can fail.
+		if len(response.Page) >= changePageBytes {
+			response.Next = &archivepb.ReadChangesRequest{
+				MinRevision: int64(
+					header.Revision,
+				),
+				MaxRevision: request.MaxRevision,
+				AfterKey:    bytes.Clone(current.Key),
+			}
+		}
+		return response.Next == nil
+	})
+	return response, err
+}
+
+// CopyAccess returns encodedState with the users and roles of laterState, if that has ever had any. Both are results of
+// MarshalState.
+func CopyAccess(encodedState, laterState []byte) ([]byte, error) {
+	later, _, err := unmarshalState(laterState)
+	if err != nil || later.access == auth.Initial {
+		return encodedState, err
+	}
+	copied, leases, err := unmarshalState(encodedState)
+	if err != nil {
+		return nil, err
+	}
+	copied.access = later.access
+	copied.clusterVersion = max(copied.clusterVersion, clusterversion.Version(clusterversion.AccessControl))
+	return appendState(nil, &copied, lease.NewSnapshot(leases)), nil
+}

@@ -1,0 +1,44 @@
+// Package objectstore stores immutable objects in a directory or an S3 bucket.
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+)
+
+// Store holds objects whose keys are relative paths with slashes. It is safe for concurrent use.
+type Store interface {
+	// String returns the location, without credentials.
+	fmt.Stringer
+	// CreateObject durably and atomically creates an object. Its error matches fs.ErrExist if the key has one, which
+	// can be from an earlier attempt of this call. After any other error, the object may exist.
+	CreateObject(ctx context.Context, key string, content []byte) error
+	// ReadObject fails with fs.ErrNotExist if the key has no object.
+	ReadObject(ctx context.Context, key string) ([]byte, error)
+	// ListKeys yields the keys below directory that are above afterKey, in ascending order.
+	ListKeys(ctx context.Context, directory, afterKey string) iter.Seq2[string, error]
+	// DeleteObject also succeeds if the key has no object.
+	DeleteObject(ctx context.Context, key string) error
+}
+
+// Open returns the store at location, which is a directory, file://DIRECTORY or s3://BUCKET/PREFIX. It does not access
+// it.
+func Open(location string) (Store, error) {
+	scheme, rest, hasScheme := strings.Cut(strings.TrimSpace(location), "://")
+	switch scheme = strings.ToLower(scheme); {
+	case !hasScheme && (scheme == "" || strings.HasPrefix(scheme, "s3:")), hasScheme && rest == "":
+		return nil, errors.New("the location is incomplete, expected a directory or s3://BUCKET/PREFIX")
+	case !hasScheme:
+		return Directory(location), nil
+	case scheme == "file":
+		return Directory(rest), nil
+	case scheme == "s3":
+		return openBucket(rest)
+	default:
+		return nil, fmt.Errorf("the location has the scheme %q, expected a directory or s3://BUCKET/PREFIX; "+
+			"AWS_ENDPOINT_URL selects another server than Amazon's", scheme)
+	}
+}
