@@ -135,7 +135,7 @@ func (w *watcher) followEndpoints(ctx context.Context, firstIndex int) error {
 	s, endpoints, deadline := w.session, w.route.WatchEndpoints, time.Now().Add(rpc.RetryTimeout)
 	for index := firstIndex; ; index++ {
 		err := w.followEndpoint(ctx, index)
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || s.ctx.Err() != nil { // A shared connection can close before ctx ends.
 			return nil
 		}
 		if w.isCreated.Swap(false) {
