@@ -68,7 +68,7 @@ type Config struct {
 	// ListForgottenMembers, if not nil, names the members whose addition or promotion is recorded outside the data
 	// directory, and is missing from latest.
 	ListForgottenMembers func(latest membership.Membership) []string
-	// ReceiveGossip is called, without the Node's mutex, with the payload of a peer's Broadcast.
+	// ReceiveGossip is called, without the Node's mutex, with the payload of a peer's Broadcast. It must not retain it.
 	ReceiveGossip func(from uint64, payload []byte)
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer
@@ -76,8 +76,9 @@ type Config struct {
 
 // Network delivers messages to other members. It may drop, delay, duplicate and reorder them.
 type Network interface {
-	// Send queues a copy of message and does not block. It returns false if it dropped the message.
-	Send(to uint64, message []byte) bool
+	// Send queues a message and does not block: a copy of prefix, followed by payloads, whose bytes never change. It
+	// returns false if it dropped the message.
+	Send(to uint64, prefix []byte, payloads ...[]byte) bool
 	// Flush transmits the messages that Send has queued. It does not block, and is called without the Node's mutex.
 	Flush()
 	// SetPeers sets the peer URLs of all other members.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -84,7 +85,7 @@ func decodeMessage(data []byte) (message, error) {
 		}
 		decoded.forward.Term = binary.LittleEndian.Uint64(body)
 		decoded.forward.MinSequence = binary.LittleEndian.Uint64(body[8:])
-		decoded.forward.Records, err = logentry.DecodeRecords(body[forwardHeaderBytes:])
+		decoded.forward.Records, err = logentry.DecodeRecords(bytes.Clone(body[forwardHeaderBytes:]))
 	case messageControl:
 		// Decoding into decoded would move every message to the heap.
 		var content control
@@ -104,18 +105,28 @@ func (n *Node) beginMessage(kind messageKind) []byte {
 	return binary.LittleEndian.AppendUint64(buffer, uint64(n.config.Clock.ReadWall().UnixNano()))
 }
 
-func (n *Node) sendMessage(to uint64, buffer []byte) bool {
-	n.sendBuffer, n.hasSent = buffer, true
-	return n.config.Network.Send(to, buffer)
+func (n *Node) sendMessage(to uint64, buffer []byte, payloads ...[]byte) bool {
+	n.sendBuffer, n.sendPayloads, n.hasSent = buffer, append(n.sendPayloads[:0], payloads...), true
+	defer clear(n.sendPayloads)
+	return n.config.Network.Send(to, buffer, n.sendPayloads...)
+}
+
+// appendProtobuf appends a message of Raft, which has no field whose encoding can fail.
+func appendProtobuf(buffer []byte, content proto.Message) []byte {
+	buffer, err := proto.MarshalOptions{}.MarshalAppend(buffer, content)
+	if err != nil {
+		panic(fmt.Sprintf("marshal %T: %v", content, err))
+	}
+	return buffer
 }
 
 func (n *Node) sendRaft(raftMessage *raftpb.Message) (isSent bool) {
 	n.checkSentMessage(raftMessage)
-	buffer, err := proto.MarshalOptions{}.MarshalAppend(n.beginMessage(messageRaft), raftMessage)
-	if err != nil {
-		panic(fmt.Sprintf("marshal %s: %v", raftMessage.GetType(), err))
+	if entries := raftMessage.GetEntries(); len(entries) == 1 && len(entries[0].GetData()) >= minUncopiedEntryBytes {
+		isSent = n.sendLargeEntry(raftMessage)
+	} else {
+		isSent = n.sendMessage(raftMessage.GetTo(), appendProtobuf(n.beginMessage(messageRaft), raftMessage))
 	}
-	isSent = n.sendMessage(raftMessage.GetTo(), buffer)
 	if !isSent && raftMessage.GetType() == raftpb.MsgApp {
 		n.raft.ReportUnreachable(raftMessage.GetTo())
 	}

@@ -57,7 +57,9 @@ type Node struct {
 	term, vote, commitIndex, lastIndex, leaderID uint64
 	role                                         raft.StateType
 	applied                                      State
-	sendBuffer                                   []byte
+	// sendBuffer and sendPayloads are reused for each message.
+	sendBuffer   []byte
+	sendPayloads [][]byte
 	// isSoleVoter reports that the applied membership has no other voter.
 	isSoleVoter bool
 	// hasSent reports that the current input has queued a message.
@@ -181,7 +183,7 @@ func (n *Node) unlockAndFlush() {
 	}
 }
 
-// Receive handles messages from another member.
+// Receive handles messages from another member, and does not retain them.
 func (n *Node) Receive(from uint64, encodedMessages [][]byte) {
 	// A constant capacity keeps the messages of a usual read on the stack.
 	messages := make([]message, 0, 4)

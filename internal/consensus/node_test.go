@@ -38,8 +38,8 @@ func (f *testFollower) SetPeers(map[uint64][]string, uint64) {}
 func (f *testFollower) IsUrgentCommand([]byte) bool          { return false }
 func (f *testFollower) Flush()                               { f.packets, f.queued = append(f.packets, f.queued), nil }
 
-func (f *testFollower) Send(to uint64, encoded []byte) bool {
-	decoded, err := decodeMessage(slices.Clone(encoded))
+func (f *testFollower) Send(to uint64, prefix []byte, payloads ...[]byte) bool {
+	decoded, err := decodeMessage(slices.Concat(prefix, slices.Concat(payloads...)))
 	f.queued = append(f.queued, decoded)
 	return err == nil && to != f.unreachableID
 }

@@ -42,8 +42,8 @@ func (p *process) SetPeers(peerURLs map[uint64][]string, _ uint64) { p.peerURLs 
 func (*process) Flush() {}
 
 // Send implements consensus.Network. As with the real transport, one of the two members must know the other.
-func (p *process) Send(to uint64, message []byte) bool {
-	c := p.member.cluster
+func (p *process) Send(to uint64, prefix []byte, payloads ...[]byte) bool {
+	c, message := p.member.cluster, slices.Concat(prefix, slices.Concat(payloads...))
 	route := link{p.member.address, c.getMember(to).address}
 	n, target := &c.network, c.findProcess(to)
 	if !p.isAlive() || p.peerURLs[to] == nil && (target == nil || target.peerURLs[p.raftID] == nil) {
@@ -54,11 +54,12 @@ func (p *process) Send(to uint64, message []byte) bool {
 		// The transport may or may not have noticed yet.
 		return c.drawPercent(50)
 	}
-	message = slices.Clone(message)
 	from := p.raftID
 	deliver := func(receiver *process) {
 		if receiver.raftID == to {
-			receiver.replica.Receive(from, [][]byte{slices.Clone(message)})
+			readBuffer := slices.Clone(message)
+			receiver.replica.Receive(from, [][]byte{readBuffer})
+			clear(readBuffer) // The transport reuses it.
 		}
 	}
 	for _, intercept := range n.interceptors {

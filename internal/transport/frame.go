@@ -9,9 +9,8 @@ import (
 
 const (
 	frameHeaderBytes = 4
-	// Reads fill a slab, and messages alias it. That needs no copy, and one allocation for many messages.
-	slabBytes    = 256 << 10
-	minReadBytes = 16 << 10
+	// readBufferBytes holds an entry of the usual maximum size.
+	readBufferBytes = 512 << 10
 )
 
 // appendFrame appends a keepalive if message is empty.
@@ -21,18 +20,24 @@ func appendFrame(buffer, message []byte) []byte {
 
 // frameDecoder splits a byte stream into messages.
 type frameDecoder struct {
-	pending  []byte   // an incomplete frame, followed by the free capacity of its slab
+	buffer   []byte   // reused by all reads, except those of a larger frame
+	pending  []byte   // an incomplete frame, followed by free capacity
 	messages [][]byte // the reused result of decodeMessages
 }
 
-// getReadBuffer returns the space for the next read.
+// getReadBuffer returns the space for the next read, which overwrites the previous messages.
 func (d *frameDecoder) getReadBuffer() []byte {
-	requiredBytes := len(d.pending) + minReadBytes
-	if len(d.pending) >= frameHeaderBytes {
-		requiredBytes = frameHeaderBytes + int(binary.LittleEndian.Uint32(d.pending))
+	if d.buffer == nil {
+		d.buffer = make([]byte, 0, readBufferBytes)
 	}
-	if cap(d.pending) < requiredBytes {
-		d.pending = append(make([]byte, 0, max(requiredBytes, slabBytes)), d.pending...)
+	frameBytes := frameHeaderBytes
+	if len(d.pending) >= frameHeaderBytes {
+		frameBytes += int(binary.LittleEndian.Uint32(d.pending))
+	}
+	if frameBytes <= readBufferBytes {
+		d.pending = append(d.buffer[:0], d.pending...)
+	} else if cap(d.pending) < frameBytes {
+		d.pending = append(make([]byte, 0, frameBytes), d.pending...)
 	}
 	return d.pending[len(d.pending):cap(d.pending)]
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"encoding/binary"
 	"testing"
 
@@ -30,7 +31,10 @@ func FuzzFrameDecoder(f *testing.F) {
 			require.Positive(t, byteCount)
 			var messages [][]byte
 			messages, err = decoder.decodeMessages(byteCount)
-			actual, stream = append(actual, messages...), stream[byteCount:]
+			for _, message := range messages {
+				actual = append(actual, bytes.Clone(message))
+			}
+			stream = stream[byteCount:]
 		}
 		require.Equal(t, expected, actual)
 		require.Equal(t, isOversized, err != nil)

@@ -157,7 +157,7 @@ func (t *Transport) newTLSConfig(hostname string) *tls.Config {
 	if config.ServerName == "" {
 		config.ServerName = hostname
 	}
-	// Each record is a system call, so records must be full-sized from the start.
+	// Each record is a read of the receiver, so records must be full-sized from the start.
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{"http/1.1"}, true
 	return config
 }

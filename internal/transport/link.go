@@ -24,8 +24,8 @@ type link struct {
 
 	// writeMutex is held from taking the sender's queue until it is written, and guards the fields below.
 	writeMutex sync.Mutex
-	// spareBuffer alternates with the sender's queue.
-	spareBuffer []byte
+	// spareQueue alternates with the sender's queue.
+	spareQueue frameQueue
 	// hasWritten reports a write since the last keepalive was due.
 	hasWritten bool
 }
@@ -33,7 +33,7 @@ type link struct {
 // flushQueue writes the queue on the calling goroutine, or wakes the writer goroutine for whatever would block.
 func (s *sender) flushQueue() {
 	s.mutex.Lock()
-	current, queuedBytes := s.link, s.queuedBytes
+	current, queuedBytes := s.link, s.queue.sizeBytes
 	s.mutex.Unlock()
 	if queuedBytes == 0 {
 		return
@@ -89,31 +89,27 @@ func (s *sender) writeBlocking(current *link, isKeepaliveDue bool) error {
 	return cmp.Or(err, current.socket.setBlocking(false))
 }
 
-// writeQueue writes everything that is queued, with one call unless it is a burst. The caller holds current.writeMutex.
+// writeQueue writes everything that is queued. The caller holds current.writeMutex.
 func (s *sender) writeQueue(current *link) error {
-	if cap(current.spareBuffer) > maxIdleBufferBytes {
-		current.spareBuffer = nil
-	}
 	s.mutex.Lock()
-	if s.link != current || s.queuedBytes == 0 {
+	if s.link != current || s.queue.sizeBytes == 0 {
 		s.mutex.Unlock()
 		return nil
 	}
-	fullBuffers := s.fullBuffers
-	current.spareBuffer, s.fullBuffers, s.queue, s.queuedBytes = s.queue, nil, current.spareBuffer[:0], 0
+	current.spareQueue, s.queue = s.queue, current.spareQueue
 	s.mutex.Unlock()
-	for _, buffer := range fullBuffers {
-		err := current.writeFrames(buffer)
-		if err != nil {
-			return err
-		}
-	}
-	return current.writeFrames(current.spareBuffer)
+	defer current.spareQueue.removeFrames()
+	current.spareQueue.closePart()
+	return current.writeFrames(current.spareQueue.parts...)
 }
 
-func (l *link) writeFrames(frames []byte) error {
-	byteCount, err := l.Write(frames)
-	l.sentBytes.Add(float64(byteCount))
+func (l *link) writeFrames(parts ...[]byte) (err error) {
 	l.hasWritten = true
-	return err
+	l.socket.startBatch()
+	for index := 0; index < len(parts) && err == nil; index++ {
+		var byteCount int
+		byteCount, err = l.Write(parts[index])
+		l.sentBytes.Add(float64(byteCount))
+	}
+	return cmp.Or(err, l.socket.endBatch())
 }

@@ -11,6 +11,9 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 )
 
+// minPartialInterval keeps the TLS records of a large message from each causing a call of the Handler.
+const minPartialInterval = time.Millisecond
+
 // receiver is an inbound connection.
 type receiver struct {
 	handshake Handshake
@@ -52,12 +55,15 @@ func (t *Transport) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 // deliverMessages starts with the byteCount bytes that are already in the decoder's read buffer.
 func (t *Transport) deliverMessages(ctx context.Context, connection net.Conn, from uint64, decoder *frameDecoder, byteCount int) {
 	receivedBytes := t.metrics.receivedBytes.WithLabelValues(types.ID(from).String())
+	var callTime time.Time
 	for readErr := error(nil); ctx.Err() == nil; {
 		receivedBytes.Add(float64(byteCount))
 		messages, err := decoder.decodeMessages(byteCount)
 		if len(messages) > 0 {
+			callTime = time.Now()
 			t.config.Handler.Receive(from, messages)
-		} else if byteCount > 0 && len(decoder.pending) > frameHeaderBytes {
+		} else if byteCount > 0 && len(decoder.pending) > frameHeaderBytes && time.Since(callTime) >= minPartialInterval {
+			callTime = time.Now()
 			t.config.Handler.HandlePartialMessage(from)
 		}
 		switch {

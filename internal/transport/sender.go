@@ -19,11 +19,6 @@ const (
 	// failureLogDelay keeps the normal start or restart of a peer from causing warnings.
 	failureLogDelay  = 3 * time.Second
 	failureLogPeriod = time.Minute
-	// maxIdleBufferBytes bounds a queue buffer that stays allocated after a burst.
-	maxIdleBufferBytes = 4 << 20
-	// A queue buffer of minFullBufferBytes is continued in a new one. Growing it would copy a burst several times,
-	// while the caller holds the mutex of consensus.
-	minFullBufferBytes = 128 << 10
 )
 
 // sender keeps a connection to one peer and writes its queue to it.
@@ -35,11 +30,9 @@ type sender struct {
 	writeSignal chan struct{}
 	retrySignal chan struct{}
 
-	mutex       sync.Mutex // guards the fields below
-	fullBuffers [][]byte   // encoded frames that precede queue
-	queue       []byte     // encoded frames
-	queuedBytes int
-	link        *link // nil without a connection
+	mutex sync.Mutex // guards the fields below
+	queue frameQueue
+	link  *link // nil without a connection
 }
 
 func (t *Transport) startSender(id uint64) *sender {
@@ -52,16 +45,12 @@ func (t *Transport) startSender(id uint64) *sender {
 	return s
 }
 
-func (s *sender) enqueueMessage(message []byte) bool {
+func (s *sender) enqueueMessage(messageBytes int, prefix []byte, payloads [][]byte) bool {
 	s.mutex.Lock()
-	isAccepted := s.link != nil && (s.queuedBytes == 0 || s.queuedBytes+len(message) <= s.transport.config.QueueBytes)
+	queuedBytes := s.queue.sizeBytes
+	isAccepted := s.link != nil && (queuedBytes == 0 || queuedBytes+messageBytes <= s.transport.config.QueueBytes)
 	if isAccepted {
-		if len(s.queue) >= minFullBufferBytes && len(s.queue)+len(message) > cap(s.queue) {
-			s.fullBuffers, s.queue = append(s.fullBuffers, s.queue), nil
-		}
-		previousBytes := len(s.queue)
-		s.queue = appendFrame(s.queue, message)
-		s.queuedBytes += len(s.queue) - previousBytes
+		s.queue.addFrame(messageBytes, prefix, payloads)
 	}
 	s.mutex.Unlock()
 	if !isAccepted {
@@ -73,7 +62,7 @@ func (s *sender) enqueueMessage(message []byte) bool {
 func (s *sender) setLink(current *link) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.link, s.fullBuffers, s.queue, s.queuedBytes = current, nil, nil, 0
+	s.link, s.queue = current, frameQueue{}
 	activeValue := 0.0
 	if current != nil {
 		activeValue = 1

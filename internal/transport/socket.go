@@ -8,6 +8,10 @@ import (
 	"github.com/voskar-cloud/revstore/internal/rawsocket"
 )
 
+// batchBytes bounds the writes that share a system call. On loopback, a system call for each TLS record costs more than
+// the encryption.
+const batchBytes = 112 << 10
+
 // socket is an outbound TCP connection whose Write does not block unless setBlocking allows it. It lies below TLS,
 // which cannot continue after a partial write.
 type socket struct {
@@ -19,6 +23,9 @@ type socket struct {
 	isBlocking bool
 	// unsent holds the bytes that Write has accepted and the kernel has not.
 	unsent []byte
+	// batch collects the writes while isBatching is set.
+	batch      []byte
+	isBatching bool
 }
 
 func newSocket(connection *net.TCPConn) (*socket, error) {
@@ -30,6 +37,41 @@ func newSocket(connection *net.TCPConn) (*socket, error) {
 func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if len(s.batch)+len(data) > batchBytes {
+		if err := s.writeBatch(); err != nil {
+			return 0, err
+		}
+	}
+	if !s.isBatching || len(data) > batchBytes {
+		return s.writeData(data)
+	}
+	s.batch = append(s.batch, data...)
+	return len(data), nil
+}
+
+// startBatch lets the writes until endBatch share their system calls.
+func (s *socket) startBatch() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isBatching = true
+}
+
+func (s *socket) endBatch() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isBatching = false
+	return s.writeBatch()
+}
+
+func (s *socket) writeBatch() (err error) {
+	if len(s.batch) > 0 {
+		_, err = s.writeData(s.batch)
+	}
+	s.batch = s.batch[:0]
+	return err
+}
+
+func (s *socket) writeData(data []byte) (int, error) {
 	if s.isBlocking {
 		return s.TCPConn.Write(data)
 	}

@@ -29,10 +29,10 @@ const (
 
 // Handler receives the events of inbound connections, on the goroutine that reads the connection.
 type Handler interface {
-	// Receive delivers the messages of one read, and owns them, but not their list. While it blocks, the sender's
-	// queue fills.
+	// Receive delivers the messages of one read, and must not retain them. While it blocks, the sender's queue fills.
 	Receive(from uint64, messages [][]byte)
-	// HandlePartialMessage reports a read that brought a part of a message and completed none.
+	// HandlePartialMessage reports a read that brought a part of a message and completed none, unless the
+	// Handler was called within the last millisecond.
 	HandlePartialMessage(from uint64)
 	// HandleDisconnect reports that the peer closed or reset its connection, as happens when its process ends.
 	// A connection that merely falls silent is not reported.
@@ -96,13 +96,19 @@ func New(config Config) *Transport {
 	return t
 }
 
-// Send queues a copy of message for the next Flush. It returns false, and drops the message, if the peer is not
-// connected, its queue is full, or the message is empty or above MaxMessageBytes.
-func (t *Transport) Send(to uint64, message []byte) bool {
+// Send queues a message for the next Flush: a copy of prefix, followed by payloads, whose bytes must never change. It
+// returns false, and drops the message, if the peer is not connected, its queue is full, or the message is empty or
+// above MaxMessageBytes.
+func (t *Transport) Send(to uint64, prefix []byte, payloads ...[]byte) bool {
+	messageBytes := len(prefix)
+	for _, payload := range payloads {
+		messageBytes += len(payload)
+	}
 	t.mutex.RLock()
 	sender := t.senders[to]
 	t.mutex.RUnlock()
-	return sender != nil && len(message) > 0 && len(message) <= MaxMessageBytes && sender.enqueueMessage(message)
+	return sender != nil && messageBytes > 0 && messageBytes <= MaxMessageBytes &&
+		sender.enqueueMessage(messageBytes, prefix, payloads)
 }
 
 // Flush writes the queued messages of all peers and never blocks. It makes the system calls itself where it can, which

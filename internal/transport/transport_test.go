@@ -36,7 +36,7 @@ type member struct {
 func (m *member) Receive(_ uint64, messages [][]byte) {
 	for _, message := range messages {
 		select {
-		case m.messages <- message:
+		case m.messages <- bytes.Clone(message):
 		case <-m.ctx.Done():
 		}
 	}
@@ -44,7 +44,8 @@ func (m *member) Receive(_ uint64, messages [][]byte) {
 
 func (m *member) Send(to uint64, message []byte) bool {
 	defer m.Flush()
-	return m.Transport.Send(to, message)
+	prefixEnd, payloadEnd := len(message)/8, len(message)/4
+	return m.Transport.Send(to, message[:prefixEnd], message[prefixEnd:payloadEnd], message[payloadEnd:])
 }
 
 func (m *member) HandlePartialMessage(uint64) { m.partialCount.Add(1) }

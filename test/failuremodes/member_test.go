@@ -177,13 +177,13 @@ func (m *member) deliverMessages(ctx context.Context, receiver *replica.Replica)
 }
 
 // Send implements consensus.Network.
-func (m *member) Send(to uint64, data []byte) bool {
+func (m *member) Send(to uint64, prefix []byte, payloads ...[]byte) bool {
 	receiver := m.cluster.members[to-1]
 	if m.isIsolated.Load() || receiver.isIsolated.Load() || m.replica.Load() == nil || receiver.replica.Load() == nil {
 		return false
 	}
 	select {
-	case receiver.inbox <- message{m.id, slices.Clone(data)}:
+	case receiver.inbox <- message{m.id, slices.Concat(prefix, slices.Concat(payloads...))}:
 		return true
 	default:
 		return false

@@ -1,0 +1,36 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+)
+
+// minUncopiedEntryBytes is the size of an entry's data from which the copies for all followers cost more than
+// sendLargeEntry.
+const minUncopiedEntryBytes = 1 << 10
+
+// The numbers of raftpb.Message.Entries and raftpb.Entry.Data.
+const (
+	messageEntriesField protowire.Number = 7
+	entryDataField      protowire.Number = 4
+)
+
+// sendLargeEntry sends a message with one entry, whose data ends the encoding and is not copied.
+func (n *Node) sendLargeEntry(request *raftpb.Message) (isSent bool) {
+	data := request.GetEntries()[0].GetData()
+	return n.sendMessage(request.GetTo(), appendEntryPrefix(n.beginMessage(messageRaft), request, len(data)), data)
+}
+
+// appendEntryPrefix appends the encoding of request, which has one entry, up to that entry's data of dataBytes.
+func appendEntryPrefix(buffer []byte, request *raftpb.Message, dataBytes int) []byte {
+	entries := request.GetEntries()
+	request.Entries = nil
+	buffer = appendProtobuf(buffer, request)
+	request.Entries = entries
+	header := &raftpb.Entry{Term: entries[0].Term, Index: entries[0].Index, Type: entries[0].Type}
+	entryBytes := proto.Size(header) + protowire.SizeTag(entryDataField) + protowire.SizeBytes(dataBytes)
+	buffer = protowire.AppendTag(buffer, messageEntriesField, protowire.BytesType)
+	buffer = appendProtobuf(protowire.AppendVarint(buffer, uint64(entryBytes)), header)
+	return protowire.AppendVarint(protowire.AppendTag(buffer, entryDataField, protowire.BytesType), uint64(dataBytes))
+}
