@@ -39,6 +39,8 @@ type leadership struct {
 	transferRetryTime time.Duration
 	// transmissionExpiry is the time until which Raft's own quorum check, which sees only complete responses, is suspended.
 	transmissionExpiry time.Duration
+	// entryBuffer is reused for the data of each entry, which Raft copies.
+	entryBuffer []byte
 	// lastChangeIndex must be applied before the next membership change is appended.
 	lastChangeIndex uint64
 }

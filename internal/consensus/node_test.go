@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
 	"github.com/voskar-cloud/revstore/internal/wal"
@@ -102,14 +103,48 @@ func TestIdleFollowerTicksRarelyAndSuspectsLeaderOnTime(t *testing.T) {
 	require.Equal(t, 8, tickCount)
 }
 
+// startTestLeader returns member 2 as the leader, of which member 1 has acknowledged all entries.
+func startTestLeader(t *testing.T) *testFollower {
+	f := startTestFollower(t)
+	f.receiveResponse(t, raftpb.MsgTimeoutNow, 1, 0)
+	f.receiveResponse(t, raftpb.MsgVoteResp, 1, 0)
+	f.receiveResponse(t, raftpb.MsgAppResp, 1, f.node.lastIndex)
+	require.NotNil(t, f.node.leadership)
+	f.packets = nil
+	return f
+}
+
+func (f *testFollower) receiveResponse(t *testing.T, messageType raftpb.MessageType, from, index uint64) {
+	f.receiveMessage(t, &raftpb.Message{Type: &messageType, From: &from, Term: new(f.node.term), Index: &index})
+	f.node.stepAppend()
+}
+
+// The leader reuses the buffer that it passes to Raft, and encodes a large entry without the protobuf library.
+func TestSentEntriesEqualLoggedEntries(t *testing.T) {
+	f, random := startTestLeader(t), rand.NewChaCha8([32]byte{})
+	var commands [][]byte
+	for _, sizeBytes := range []int{20000, 20000, 100, minUncopiedEntryBytes} {
+		commands = append(commands, make([]byte, sizeBytes))
+		_, _ = random.Read(commands[len(commands)-1])
+		records := []logentry.Record{logentry.NewCommandRecord(commands[len(commands)-1])}
+		f.node.update(func() { require.True(t, f.node.appendRecords(records)) })
+	}
+	f.node.stepAppend()
+	logged, err := f.node.config.Log.Entries(f.node.lastIndex-3, f.node.lastIndex+1, 1<<20)
+	require.NoError(t, err)
+	for index, sent := range slices.Concat(f.packets...) {
+		require.True(t, proto.Equal(logged[index], sent.raft.GetEntries()[0]))
+		decoded, err := decodeEntry(logged[index])
+		require.NoError(t, err)
+		require.Equal(t, commands[index:index+1], decoded.commands)
+	}
+	require.Len(t, f.packets, len(commands))
+}
+
 func TestLeaderSendsNoAppendsAfterDroppedAppend(t *testing.T) {
 	f := startTestFollower(t)
-	receiveResponse := func(messageType raftpb.MessageType, from, index uint64) {
-		f.receiveMessage(t, &raftpb.Message{Type: &messageType, From: &from, Term: new(f.node.term), Index: &index})
-		f.node.stepAppend()
-	}
-	receiveResponse(raftpb.MsgTimeoutNow, 1, 0)
-	receiveResponse(raftpb.MsgVoteResp, 1, 0)
+	f.receiveResponse(t, raftpb.MsgTimeoutNow, 1, 0)
+	f.receiveResponse(t, raftpb.MsgVoteResp, 1, 0)
 	require.NotNil(t, f.node.leadership)
 	firstIndex := f.node.lastIndex
 	for range 20 {
@@ -120,11 +155,11 @@ func TestLeaderSendsNoAppendsAfterDroppedAppend(t *testing.T) {
 	// Each acknowledgement makes Raft send all later entries.
 	f.unreachableID, f.packets = 3, nil
 	for index := firstIndex; index < f.node.lastIndex; index++ {
-		receiveResponse(raftpb.MsgAppResp, 3, index)
+		f.receiveResponse(t, raftpb.MsgAppResp, 3, index)
 	}
 	require.Equal(t, 20, len(slices.Concat(f.packets...)))
 
 	f.unreachableID, f.packets = 0, nil
-	receiveResponse(raftpb.MsgHeartbeatResp, 3, 0)
+	f.receiveResponse(t, raftpb.MsgHeartbeatResp, 3, 0)
 	require.Equal(t, f.node.lastIndex, f.packets[0][0].raft.GetEntries()[0].GetIndex())
 }

@@ -58,7 +58,11 @@ func (n *Node) appendRecords(records []logentry.Record) bool {
 	if len(records) == 0 && n.isIdleTimePaused.Load() {
 		stamp.LeaderUptime = 0
 	}
-	if !isKnown || n.raft.BasicStatus().LeadTransferee != raft.None || n.raft.Propose(logentry.EncodeData(stamp, records)) != nil {
+	if !isKnown || n.raft.BasicStatus().LeadTransferee != raft.None {
+		return false
+	}
+	n.leadership.entryBuffer = logentry.AppendData(n.leadership.entryBuffer[:0], stamp, records)
+	if n.raft.Propose(n.leadership.entryBuffer) != nil {
 		return false
 	}
 	n.leadership.lastEntryTime = n.now

@@ -107,8 +107,8 @@ func (s *Store) Close() {
 	s.replaceView(closedView{s.applier.revision})
 }
 
-// Apply applies batches in order, and returns the results of those with NeedsResults. The store retains slices of
-// the commands. After an error, which is a storage failure or an undecodable command, it must be closed or reset.
+// Apply applies batches in order, and returns the results of those with NeedsResults. Only the results retain slices
+// of the commands. After an error, which is a storage failure or an undecodable command, it must be closed or reset.
 func (s *Store) Apply(batches []Batch) ([][]Result, error) {
 	results, err := s.applier.applyBatches(batches)
 	if err != nil {

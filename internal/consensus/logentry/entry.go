@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/minio/minlz"
@@ -18,10 +20,6 @@ const (
 	entryFormatVersion = 1
 	entryHeaderBytes   = 1 + 8 + 8
 	recordHeaderBytes  = 8 + 8 + 1 + 4
-
-	// typicalRecordBytes is below the size of most compare-and-swap records.
-	typicalRecordBytes         = 192
-	maxPreallocatedRecordCount = 256
 
 	// MinCompressedBytes is the command size below which compression saves too little to pay for itself.
 	MinCompressedBytes = 256
@@ -55,19 +53,30 @@ type Stamp struct {
 	LeaderUptime time.Duration
 }
 
+// compressionBuffer spares a command that does not compress an allocation of its size.
+type compressionBuffer [32 << 10]byte
+
+var compressionBuffers = sync.Pool{New: func() any { return new(compressionBuffer) }}
+
 // NewCommandRecord returns a record for command, compressed if that makes it smaller.
 func NewCommandRecord(command []byte) Record {
 	if len(command) >= MinCompressedBytes && len(command) <= minlz.MaxBlockSize {
-		compressed := minlz.TryEncode(nil, command, minlz.LevelFastest)
+		var output []byte
+		if minlz.MaxEncodedLen(len(command)) <= len(compressionBuffer{}) {
+			buffer := compressionBuffers.Get().(*compressionBuffer)
+			defer compressionBuffers.Put(buffer)
+			output = buffer[:]
+		}
+		compressed := minlz.TryEncode(output, command, minlz.LevelFastest)
 		if compressed != nil {
-			return Record{Kind: KindCompressedCommand, Payload: compressed}
+			return Record{Kind: KindCompressedCommand, Payload: bytes.Clone(compressed)}
 		}
 	}
 	return Record{Kind: KindCommand, Payload: command}
 }
 
-// DecodeCommands returns the command of each record, or nil for a membership change. The commands are copies, because
-// the state machine retains parts of them, which would keep the whole entry in memory.
+// DecodeCommands returns the command of each record, or nil for a membership change. An uncompressed command aliases
+// its record, so whoever retains a part of it must copy that, or keep the whole entry in memory.
 func DecodeCommands(records []Record) (commands [][]byte, err error) {
 	commands = make([][]byte, len(records))
 	for index := 0; index < len(records) && err == nil; index++ {
@@ -75,7 +84,7 @@ func DecodeCommands(records []Record) (commands [][]byte, err error) {
 		case KindCompressedCommand:
 			commands[index], err = minlz.Decode(nil, records[index].Payload)
 		case KindCommand:
-			commands[index] = bytes.Clone(records[index].Payload)
+			commands[index] = records[index].Payload
 		case KindChange:
 		}
 	}
@@ -106,17 +115,23 @@ func AppendRecord(buffer []byte, r *Record) []byte {
 	return append(buffer, r.Payload...)
 }
 
+// measureRecord returns the size of the record with whose header data starts.
+func measureRecord(data []byte) int {
+	return recordHeaderBytes + int(binary.LittleEndian.Uint32(data[17:]))
+}
+
 // DecodeRecords returns the records in data. Their payloads alias data.
 func DecodeRecords(data []byte) ([]Record, error) {
-	records := make([]Record, 0, min(len(data)/typicalRecordBytes+1, maxPreallocatedRecordCount))
+	recordCount := 0
+	for remaining := data; len(remaining) > 0; remaining = remaining[measureRecord(remaining):] {
+		if len(remaining) < recordHeaderBytes || measureRecord(remaining) > len(remaining) {
+			return nil, ErrTruncated
+		}
+		recordCount++
+	}
+	records := make([]Record, 0, recordCount)
 	for len(data) > 0 {
-		if len(data) < recordHeaderBytes {
-			return nil, ErrTruncated
-		}
-		end := recordHeaderBytes + int(binary.LittleEndian.Uint32(data[17:]))
-		if end > len(data) {
-			return nil, ErrTruncated
-		}
+		end := measureRecord(data)
 		kind := Kind(data[16])
 		if kind < KindCommand || kind > KindChange {
 			return nil, fmt.Errorf("unknown record kind %d", kind)
@@ -134,11 +149,16 @@ func DecodeRecords(data []byte) ([]Record, error) {
 
 // EncodeData returns the data of an entry.
 func EncodeData(entryStamp Stamp, records []Record) []byte {
+	return AppendData(nil, entryStamp, records)
+}
+
+// AppendData appends the data of an entry to buffer.
+func AppendData(buffer []byte, entryStamp Stamp, records []Record) []byte {
 	sizeBytes := entryHeaderBytes
 	for index := range records {
 		sizeBytes += records[index].GetEncodedBytes()
 	}
-	data := append(make([]byte, 0, sizeBytes), entryFormatVersion)
+	data := append(slices.Grow(buffer, sizeBytes), entryFormatVersion)
 	data = binary.LittleEndian.AppendUint64(data, uint64(entryStamp.UnixNanos))
 	data = binary.LittleEndian.AppendUint64(data, uint64(entryStamp.LeaderUptime))
 	for index := range records {

@@ -42,12 +42,3 @@ func FuzzDecodeEntry(f *testing.F) {
 }
 
 // Watchers keep recent events and count only their size. An event must not keep the other commands of its entry alive.
-func TestDecodedCommandSharesNoMemoryWithEntry(t *testing.T) {
-	data := EncodeData(Stamp{}, []Record{NewCommandRecord([]byte("command"))})
-	_, records, err := DecodeEntry(&raftpb.Entry{Data: data})
-	require.NoError(t, err)
-	commands, err := DecodeCommands(records)
-	require.NoError(t, err)
-	clear(data)
-	require.Equal(t, "command", string(commands[0]))
-}
