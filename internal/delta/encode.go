@@ -6,10 +6,14 @@ import "encoding/binary"
 type Encoder struct {
 	matcher matcher
 	version indexedBase
+	probes  hashTable
 }
 
 // Encode appends to output the delta that turns base into target.
 func (e *Encoder) Encode(output, base, target []byte) []byte {
+	if e.areUnrelated(base, target) {
+		return appendInstructions(output, target, nil)
+	}
 	e.version.indexVersion(base)
 	return appendInstructions(output, target, e.matcher.findMatches(&e.version, target))
 }

@@ -44,7 +44,7 @@ func (s *Store) EncodeWriteTxn(request *pb.TxnRequest) ([]byte, error) {
 // delta is small. The comparison guarantees that every member has the same base if it executes the put.
 func (s *Store) encodeDeltaTxn(request *pb.TxnRequest) []byte {
 	put, baseRevision := findGuardedPut(request)
-	if !isDeltaCandidate(put.GetValue()) {
+	if !isDeltaCandidate(put.GetValue()) || delta.IsCiphertext(put.GetValue()) {
 		return nil
 	}
 	base, isCurrent := s.loadBase(put.Key, baseRevision)

@@ -65,7 +65,7 @@ func isSmallDelta(payload []byte, valueBytes int) bool { return len(payload) < v
 // encodePut encodes the value of event as a delta against the previous value, if deltaDepth is not zero and that saves
 // at least half of it.
 func (e *valueEncoder) encodePut(event *kv.Event, deltaDepth uint64, dictionary *record.Dictionary) encodedValue {
-	if deltaDepth > 0 {
+	if deltaDepth > 0 && (event.Delta != nil || !delta.IsCiphertext(event.Current.Value)) {
 		payload := event.Delta
 		if payload == nil {
 			e.payload = e.codec.Encode(e.payload[:0], event.Previous.Value, event.Current.Value)
@@ -82,6 +82,10 @@ func (e *valueEncoder) encodePut(event *kv.Event, deltaDepth uint64, dictionary 
 
 // encodeValue stores value so that it depends on nothing but put.Dictionary.
 func (e *valueEncoder) encodeValue(put *record.Record, value []byte) {
+	if delta.IsCiphertext(value) {
+		put.Encoding, put.Payload, put.ValueBytes = record.Raw, value, len(value)
+		return
+	}
 	if e.indexes == nil {
 		e.indexes = new(dictionaryIndexCache)
 	}
