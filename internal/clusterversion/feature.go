@@ -58,6 +58,8 @@ const (
 	StrictFields = Feature(V5)
 	// StopRecord verifies a log on Btrfs after a clean stop. An earlier release would run without removing the record.
 	StopRecord = Feature(V5)
+	// PartialAppends lets the leader send a follower an entry without that follower's own records.
+	PartialAppends = Feature(V5)
 	// JumpAfterLoss skips the revisions of the committed entries that a new epoch of terms may lack.
 	JumpAfterLoss = Feature(V5)
 	// CutoverRevocation makes the completion of a migration revoke the leases that were overdue in etcd.

@@ -39,6 +39,8 @@ type leadership struct {
 	transferRetryTime time.Duration
 	// transmissionExpiry is the time until which Raft's own quorum check, which sees only complete responses, is suspended.
 	transmissionExpiry time.Duration
+	// proposers holds the followers that have forwarded proposals.
+	proposers map[uint64]proposerState
 	// entryBuffer is reused for the data of each entry, which Raft copies.
 	entryBuffer []byte
 	// lastChangeIndex must be applied before the next membership change is appended.
@@ -59,6 +61,7 @@ func (n *Node) startLeadership() {
 		resendTimes:      map[uint64]time.Duration{},
 		catchUps:         map[uint64]*catchup.Stream{},
 		sequencer:        proposal.NewSequencer(n.config.StateMachine.IsUrgentCommand),
+		proposers:        map[uint64]proposerState{},
 		lastChangeIndex:  n.lastIndex,
 	}
 }

@@ -30,14 +30,17 @@ const (
 	messageForward
 	messageControl
 	messageGossip
+	// messagePartialAppend is an append without the records of its receiver.
+	messagePartialAppend messageKind = 6
 )
 
-// message is a decoded peer message. Only the field that belongs to its kind is set.
+// message is a decoded peer message. Only the fields that belong to its kind are set.
 type message struct {
 	kind messageKind
 	// unixNanos is the sender's wall clock.
 	unixNanos int64
 	raft      *raftpb.Message
+	omission  omission
 	forward   proposal.Forward
 	control   control
 	gossip    []byte
@@ -79,6 +82,8 @@ func decodeMessage(data []byte) (message, error) {
 	case messageRaft:
 		decoded.raft = new(raftpb.Message)
 		err = proto.Unmarshal(body, decoded.raft)
+	case messagePartialAppend:
+		decoded.raft, decoded.omission, err = decodePartialAppend(body)
 	case messageForward:
 		if len(body) < forwardHeaderBytes {
 			return message{}, logentry.ErrTruncated
@@ -122,8 +127,8 @@ func appendProtobuf(buffer []byte, content proto.Message) []byte {
 
 func (n *Node) sendRaft(raftMessage *raftpb.Message) (isSent bool) {
 	n.checkSentMessage(raftMessage)
-	if entries := raftMessage.GetEntries(); len(entries) == 1 && len(entries[0].GetData()) >= minUncopiedEntryBytes {
-		isSent = n.sendLargeEntry(raftMessage)
+	if len(raftMessage.GetEntries()) == 1 {
+		isSent = n.sendSingleEntry(raftMessage)
 	} else {
 		isSent = n.sendMessage(raftMessage.GetTo(), appendProtobuf(n.beginMessage(messageRaft), raftMessage))
 	}

@@ -6,8 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// minUncopiedEntryBytes is the size of an entry's data from which the copies for all followers cost more than
-// sendLargeEntry.
+// minUncopiedEntryBytes is the size of an entry's data from which a copy costs more than appendEntryPrefix.
 const minUncopiedEntryBytes = 1 << 10
 
 // The numbers of raftpb.Message.Entries and raftpb.Entry.Data.
@@ -16,9 +15,15 @@ const (
 	entryDataField      protowire.Number = 4
 )
 
-// sendLargeEntry sends a message with one entry, whose data ends the encoding and is not copied.
-func (n *Node) sendLargeEntry(request *raftpb.Message) (isSent bool) {
+// sendSingleEntry sends a message with one entry, without a copy of its data.
+func (n *Node) sendSingleEntry(request *raftpb.Message) (isSent bool) {
+	if start, end := n.findOmittedRecords(request); end-start >= minOmittedBytes {
+		return n.sendWithoutRecords(request, start, end)
+	}
 	data := request.GetEntries()[0].GetData()
+	if len(data) < minUncopiedEntryBytes {
+		return n.sendMessage(request.GetTo(), appendProtobuf(n.beginMessage(messageRaft), request))
+	}
 	return n.sendMessage(request.GetTo(), appendEntryPrefix(n.beginMessage(messageRaft), request, len(data)), data)
 }
 

@@ -14,6 +14,7 @@ type metrics struct {
 	hasLeader, isLeader, isLearner, isTrusted          prometheus.Gauge
 	commitIndex, appliedIndex, pendingProposals        prometheus.Gauge
 	isOverloaded                                       prometheus.Gauge
+	omittedBytes                                       prometheus.Counter
 	lastLeaderTerm                                     uint64
 }
 
@@ -45,6 +46,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		preparedCommands:   newCounter("revstore_prepared_commands_total", "Commands that were prepared before the serial apply step."),
 		catchUpEntries:     newCounter("revstore_catch_up_entries_total", "Entries that were sent to followers far behind."),
 		droppedAppends:     newCounter("revstore_dropped_appends_total", "Appends that were dropped because an earlier one could not be sent."),
+		omittedBytes:       newCounter("revstore_omitted_record_bytes_total", "Bytes of entries that were not sent back to their proposer."),
 		leaderChanges:      newCounter("etcd_server_leader_changes_seen_total", "Terms in which this member has known a leader."),
 		installedSnapshots: newCounter("revstore_snapshots_installed_total", "Snapshots installed from other members."),
 		hasLeader:          newGauge("etcd_server_has_leader", "1 if this member knows a leader."),

@@ -36,6 +36,8 @@ type Node struct {
 	// canJump is set by SetCanJump.
 	canJump atomic.Bool
 	logEnd  logEnd
+	// omitsRecords is set by SetOmitsRecords.
+	omitsRecords atomic.Bool
 	// forgottenMembers is the result of Config.ListForgottenMembers at an unverified start.
 	forgottenMembers []string
 	// proposerID identifies this process in records and read requests.
@@ -225,7 +227,12 @@ func (n *Node) handleMessage(from uint64, received *message) {
 		// Raft is about to be restarted from a snapshot.
 	case received.kind == messageRaft:
 		n.handleRaftMessage(from, received.raft)
+	case received.kind == messagePartialAppend:
+		if n.restoreRecords(received.raft.GetEntries()[0], &received.omission) {
+			n.handleRaftMessage(from, received.raft)
+		}
 	case received.kind == messageForward:
+		n.recordProposer(from, received.forward.Records)
 		n.acceptForward(received.forward)
 	case received.control.Probe != nil:
 		n.handleProbe(from, *received.control.Probe)

@@ -94,6 +94,7 @@ func (r *Replica) Tick() {
 	// A migration takes its revisions from etcd.
 	r.node.SetCanJump(r.GetStore().GetClusterVersion().Has(clusterversion.JumpAfterLoss) && !r.GetStore().IsMigrating())
 	r.log.AllowStopRecord(r.GetStore().GetClusterVersion().Has(clusterversion.StopRecord))
+	r.node.SetOmitsRecords(r.GetStore().GetClusterVersion().Has(clusterversion.PartialAppends))
 	r.updateProblems(view)
 	r.erasePurgedData()
 	r.updateClusterVersion(view)

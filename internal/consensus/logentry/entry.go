@@ -147,6 +147,18 @@ func DecodeRecords(data []byte) ([]Record, error) {
 	return records, nil
 }
 
+// FindProposerRecords returns the range of the first consecutive records of proposerID in a result of EncodeData.
+func FindProposerRecords(data []byte, proposerID uint64) (start, end int) {
+	start = entryHeaderBytes
+	for start < len(data) && binary.LittleEndian.Uint64(data[start:]) != proposerID {
+		start += measureRecord(data[start:])
+	}
+	for end = start; end < len(data) && binary.LittleEndian.Uint64(data[end:]) == proposerID; {
+		end += measureRecord(data[end:])
+	}
+	return start, end
+}
+
 // EncodeData returns the data of an entry.
 func EncodeData(entryStamp Stamp, records []Record) []byte {
 	return AppendData(nil, entryStamp, records)

@@ -135,6 +135,17 @@ func (q *Queue) findIncomplete(sequence uint64) *pendingProposal {
 	return &q.pending[index]
 }
 
+// FindRecord returns the record of the incomplete proposal with sequence, or nil. It is valid until the queue changes.
+func (q *Queue) FindRecord(sequence uint64) *logentry.Record {
+	if sequence > q.lastSequence {
+		return nil
+	}
+	if pending := q.findIncomplete(sequence); pending != nil {
+		return &pending.Record
+	}
+	return nil
+}
+
 func (q *Queue) markUnsent(pending *pendingProposal) {
 	if !pending.isUnsent {
 		pending.isUnsent = true
