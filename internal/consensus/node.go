@@ -49,6 +49,8 @@ type Node struct {
 	// maintenanceMutex keeps a snapshot install apart from the state machine's background work.
 	maintenanceMutex sync.Mutex
 
+	intake proposalIntake
+
 	// mutex guards all fields below.
 	mutex   sync.Mutex
 	failure error
@@ -169,6 +171,7 @@ func (n *Node) update(action func()) (isRunning bool) {
 	defer n.recoverLogFailure()
 	isRunning = true
 	n.now = n.config.Clock.ReadMonotonic()
+	n.intake.takeProposals(n.admitProposal)
 	action()
 	n.flush()
 	n.scheduleTick()
@@ -324,6 +327,8 @@ func (n *Node) fail(reason error) {
 	if !errors.Is(reason, ErrStopped) && !errors.Is(reason, ErrRemoved) {
 		n.logger.Error("consensus stopped", "error", reason)
 	}
+	n.intake.closeIntake()
+	n.intake.takeProposals(n.admitProposal)
 	n.proposals.FailAll(ErrStopped)
 	n.reads.FailAll(ErrStopped)
 }

@@ -15,8 +15,12 @@ func (n *Node) Propose(command []byte, callback func(value any, err error)) {
 	n.FlushProposals()
 }
 
-// FlushProposals sends the proposals that are queued to the leader, together.
-func (n *Node) FlushProposals() { n.update(func() {}) }
+// FlushProposals sends the proposals that are queued to the leader, together, unless another call is about to.
+func (n *Node) FlushProposals() {
+	if n.intake.tryStartFlush() {
+		n.update(func() {})
+	}
+}
 
 // QueueProposal is Propose for a caller with many commands, which calls FlushProposals after the last. It allocates only
 // to compress command. caller may be nil, and sizeBytes is the memory that command and its application need.
@@ -33,22 +37,33 @@ func (n *Node) ProposeChange(caller status.Caller, change membership.Change, cal
 
 func (n *Node) addProposal(proposed proposal.Proposal) {
 	proposed.IsUrgent = proposed.Kind == logentry.KindChange || proposal.IsUrgent(&proposed.Record, n.config.StateMachine.IsUrgentCommand)
+	switch isAdded, isFull := n.intake.addProposal(&proposed); {
+	case !isAdded:
+		n.refuseProposal(&proposed, ErrStopped)
+	case isFull:
+		n.update(func() {})
+	}
+}
+
+// admitProposal moves proposed from the intake to the queue, or refuses it.
+func (n *Node) admitProposal(proposed *proposal.Proposal) {
 	var refusal error
-	n.mutex.Lock()
-	n.now = n.config.Clock.ReadMonotonic()
 	switch {
 	case n.failure != nil:
 		refusal = ErrStopped
 	case n.isLeaderOverdue():
 		refusal = ErrNoLeader
 	default:
-		refusal = n.proposals.AddProposal(n.now, proposed)
+		refusal = n.proposals.AddProposal(n.now, *proposed)
 	}
-	n.mutex.Unlock()
 	if refusal != nil {
-		n.metrics.failedProposals.Inc()
-		proposed.Callback(nil, refusal)
+		n.refuseProposal(proposed, refusal)
 	}
+}
+
+func (n *Node) refuseProposal(proposed *proposal.Proposal, refusal error) {
+	n.metrics.failedProposals.Inc()
+	proposed.Callback(nil, refusal)
 }
 
 // sendProposals forwards the unsent proposals to the leader, which can be this member.
