@@ -7,12 +7,13 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
-// inlineWriter proposes the usual Txn or Put on the connection's reader, and answers it from the dispatcher. It leaves
-// a call that could wait or fail before its proposal to the ordinary handler.
+// inlineWriter proposes the usual Txn or Put without a goroutine of its own, and answers it from the dispatcher. It
+// leaves a call that could wait or be refused before its encoding to the ordinary handler.
 type inlineWriter struct {
 	*interceptor
 	keys       *kvServer
@@ -50,14 +51,9 @@ func (w *inlineWriter) tryPropose(stream *grpcserver.Stream, method string, requ
 	if w.keys.admitWrite(granted, request) != nil {
 		return false // The ordinary handler reports the error.
 	}
-	write := &inlineWrite{writer: w, stream: stream, method: method, startTime: time.Now()}
-	command, err := w.Backend.GetStore().EncodeWriteTxn(request)
-	stream.RecordInlineTime(time.Since(write.startTime)) // It may have read the old value from disk.
-	if err != nil {
-		return false
-	}
-	w.Member.QueueProposal(stream, w.Backend.GetStore().AddHeader(command, granted.caller), write.handleResult)
-	w.Member.FlushProposals()
+	stream.DeferWork(&inlineWrite{
+		writer: w, stream: stream, method: method, request: request, caller: granted.caller, startTime: time.Now(),
+	})
 	return true
 }
 
@@ -66,9 +62,23 @@ type inlineWrite struct {
 	writer    *inlineWriter
 	stream    *grpcserver.Stream
 	method    string
+	request   *pb.TxnRequest // nil once it is encoded.
+	caller    auth.Identity
 	startTime time.Time
 	response  any
 	err       error
+}
+
+// RunWork implements grpcserver.DeferredWork. It may read the old value from disk.
+func (w *inlineWrite) RunWork() {
+	store := w.writer.Backend.GetStore()
+	command, err := store.EncodeWriteTxn(w.request)
+	w.request = nil
+	if err != nil {
+		w.handleResult(mvcc.Result{}, err)
+		return
+	}
+	w.writer.Member.QueueProposal(w.stream, store.AddHeader(command, w.caller), w.handleResult)
 }
 
 func (w *inlineWrite) handleResult(result mvcc.Result, err error) {

@@ -133,20 +133,21 @@ func NewServer(config Config) *Server {
 	stopping := make(chan struct{})
 	interceptor := &interceptor{service: base, intake: newIntakeLimiter(config), metrics: newRequestMetrics(config.Registry), stopping: stopping}
 	server := grpcserver.NewServer(grpcserver.Config{
-		ConnectionOptions: config.ConnectionOptions,
-		Codec:             wire.Codec{},
-		MaxReceiveBytes:   config.MaxRequestBytes + receiveMarginBytes,
-		UnaryInterceptor:  interceptor.auditUnary,
-		StreamInterceptor: interceptor.auditStream,
-		AdmitCall:         interceptor.interceptHeaders,
-		PaceReader:        base.reads.backpressure.pauseIfDue,
-		ReservedMethod:    pb.Lease_LeaseKeepAlive_FullMethodName,
-		ReserveRequest:    base.reserveRequest,
-		RecordRefusal:     interceptor.metrics.recordRefusal,
-		OverloadError:     rpctypes.ErrGRPCRequestTooManyRequests,
-		Memory:            config.Memory,
-		StallTimeout:      config.StallTimeout,
-		Registerer:        config.Registry,
+		ConnectionOptions:  config.ConnectionOptions,
+		Codec:              wire.Codec{},
+		MaxReceiveBytes:    config.MaxRequestBytes + receiveMarginBytes,
+		UnaryInterceptor:   interceptor.auditUnary,
+		StreamInterceptor:  interceptor.auditStream,
+		AdmitCall:          interceptor.interceptHeaders,
+		PaceReader:         base.reads.backpressure.pauseIfDue,
+		FinishDeferredWork: func() { config.Member.FlushProposals() },
+		ReservedMethod:     pb.Lease_LeaseKeepAlive_FullMethodName,
+		ReserveRequest:     base.reserveRequest,
+		RecordRefusal:      interceptor.metrics.recordRefusal,
+		OverloadError:      rpctypes.ErrGRPCRequestTooManyRequests,
+		Memory:             config.Memory,
+		StallTimeout:       config.StallTimeout,
+		Registerer:         config.Registry,
 	})
 
 	dispatcher := startDispatcher(config.Registry)

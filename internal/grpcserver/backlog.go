@@ -9,8 +9,7 @@ import (
 // inputCounters estimate the size of a connection's calls.
 type inputCounters struct{ readBytes, callCount atomic.Int64 }
 
-// Read implements net.Conn.
-func (s *Socket) Read(buffer []byte) (int, error) {
+func (s *Socket) readNetwork(buffer []byte) (int, error) {
 	readBytes, err := s.Conn.Read(buffer)
 	s.input.readBytes.Add(int64(readBytes))
 	return readBytes, err

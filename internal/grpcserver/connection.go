@@ -43,6 +43,7 @@ type connection struct {
 
 	// Only the reader uses these fields.
 	lastMetadata    []hpack.HeaderField
+	deferredWork    []DeferredWork
 	inlineExcess    time.Duration
 	settingsRate    *rate.Limiter
 	unpacedBytes    int

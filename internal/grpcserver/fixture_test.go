@@ -68,7 +68,8 @@ func newTestServer(t *testing.T) *testServer {
 	s.Server = NewServer(Config{
 		Codec: wire.Codec{}, MaxReceiveBytes: maxRequestBytes, OverloadError: errOverloaded, Registerer: s.registry,
 		AdmitCall: func(string, *admission.Client) error { return nil }, RecordRefusal: func(string, error) {}, StallTimeout: 3 * time.Second,
-		PaceReader: func() {},
+		PaceReader:         func() {},
+		FinishDeferredWork: func() {},
 		ReserveRequest: func(_ *Stream, sizeBytes int) (func(), error) {
 			s.reservedBytes.Add(int64(sizeBytes))
 			return func() { s.reservedBytes.Add(-int64(sizeBytes)) }, nil

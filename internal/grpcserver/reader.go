@@ -28,17 +28,18 @@ type protocolError struct {
 
 func (e *protocolError) Error() string { return e.reason }
 
-// flushingReader writes the replies to all frames of one read before the next read.
+// flushingReader starts the work and writes the replies for all frames of one read from the network, before the next.
 type flushingReader struct{ *connection }
 
 func (r flushingReader) Read(buffer []byte) (int, error) {
+	r.startDeferredWork()
 	r.mutex.Lock()
 	r.flushAndUnlock()
 	if r.unpacedBytes >= pacingBytes && !r.socket.IsFromMember {
 		r.unpacedBytes = 0
 		r.server.config.PaceReader()
 	}
-	readBytes, err := r.accepted.Read(buffer)
+	readBytes, err := r.socket.readNetwork(buffer)
 	r.unpacedBytes += readBytes
 	r.directClient.identity.HasInputBacklog.Store(readBytes >= minBacklogBytes)
 	return readBytes, err
@@ -69,16 +70,17 @@ func (c *connection) runReader() {
 func (c *connection) readFrames() error {
 	handshakeTimer := time.AfterFunc(handshakeTimeout, c.closeConnection)
 	defer handshakeTimer.Stop()
-	input := bufio.NewReaderSize(flushingReader{c}, readBufferBytes)
+	defer c.startDeferredWork()
+	c.socket.reader = bufio.NewReaderSize(flushingReader{c}, readBufferBytes)
 	preface := make([]byte, len(http2.ClientPreface))
-	_, err := io.ReadFull(input, preface)
+	_, err := io.ReadFull(c.accepted, preface)
 	if err != nil {
 		return err
 	}
 	if string(preface) != http2.ClientPreface {
 		return &protocolError{http2.ErrCodeProtocol, "invalid connection preface"}
 	}
-	framer := http2.NewFramer(nil, input)
+	framer := http2.NewFramer(nil, c.accepted)
 	framer.SetReuseFrames()
 	framer.SetMaxReadFrameSize(maxFrameBytes)
 	framer.ReadMetaHeaders, framer.MaxHeaderListSize = hpack.NewDecoder(headerTableBytes, nil), maxHeaderListBytes
@@ -114,10 +116,15 @@ func (c *connection) processFrame(frame http2.Frame, err error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for c.output.getSize() >= maxOutputBytes && c.state < stateDrained {
-		if c.isWriting {
-			c.outputTaken.Wait()
-		} else {
+		switch {
+		case !c.isWriting:
 			c.flushOutput()
+		case len(c.deferredWork) > 0:
+			c.mutex.Unlock()
+			c.startDeferredWork()
+			c.mutex.Lock()
+		default:
+			c.outputTaken.Wait()
 		}
 	}
 	if c.state == stateClosed {

@@ -5,12 +5,14 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
 
@@ -43,6 +45,8 @@ type Config struct {
 	AdmitCall func(method string, client *admission.Client) error
 	// PaceReader runs on a reader after each pacingBytes of input, and may block it. It does not for a forwarding member.
 	PaceReader func()
+	// FinishDeferredWork follows each batch of DeferredWork, on its goroutine.
+	FinishDeferredWork func()
 	// ReserveRequest runs before memory is allocated for a large unary request. It must not block or call the stream.
 	ReserveRequest func(stream *Stream, sizeBytes int) (release func(), err error)
 	// ReservedMethod names a streaming method whose calls no other call can exclude from a connection.
@@ -57,10 +61,6 @@ type Config struct {
 	StallTimeout time.Duration
 	Registerer   prometheus.Registerer
 }
-
-// InlineHandler runs on a connection's reader with a small unary request, which it must not retain. If it returns true,
-// it must arrange for one call of stream.Respond. Otherwise the method's ordinary handler gets the call.
-type InlineHandler func(stream *Stream, request []byte) (isHandled bool)
 
 // method has either handleUnary or handleStream.
 type method struct {
@@ -80,6 +80,7 @@ type Server struct {
 	metrics    metrics
 	methods    map[string]*method
 	runner     handlerRunner
+	batchSlots *semaphore.Weighted
 	compressor gzipCompressor
 	link       linkState
 
@@ -101,6 +102,7 @@ func NewServer(config Config) *Server {
 	return &Server{
 		HTTPHandler: http.NotFoundHandler(), config: config, metrics: newMetrics(config.Registerer),
 		methods: map[string]*method{}, connections: map[*connection]struct{}{}, runner: handlerRunner{calls: make(chan *Stream)},
+		batchSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0) - 1)),
 	}
 }
 

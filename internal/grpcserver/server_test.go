@@ -22,6 +22,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -184,18 +185,62 @@ func TestClientWithFullSocketDelaysNoOtherInBatch(t *testing.T) {
 }
 
 func TestSlowInlineCallsGetGoroutines(t *testing.T) {
-	s := newTestServer(t)
-	s.SetInlineHandler(inlineMethod, func(stream *Stream, _ []byte) bool {
-		stream.RecordInlineTime(10 * inlineTimePerCall)
-		stream.Respond(nil, wrapBytes(nil), nil)
-		return true
+	runWithPipe(t, func(t *testing.T, s *testServer, client *frameClient) {
+		s.SetInlineHandler(inlineMethod, func(stream *Stream, _ []byte) bool {
+			stream.DeferWork(workFunc(func() {
+				time.Sleep(10 * inlineTimePerCall)
+				stream.Respond(nil, wrapBytes(nil), nil)
+			}))
+			return true
+		})
+		for range 100 {
+			client.sendRequest(inlineMethod, 0)
+			require.Equal(t, "0", client.readStatus())
+		}
+		require.InDelta(t, 11, s.getCounter("inline_calls"), 1)
 	})
-	client := s.connectClient(t)
-	for range 100 {
-		_, err := invokeMethod(t.Context(), client, inlineMethod, nil)
+}
+
+type workFunc func()
+
+func (f workFunc) RunWork() { f() }
+
+func TestDeferredWorkOfOneReadRunsInBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount = 2*maxDeferredCount + 1
+		s := newTestServer(t)
+		var finishCount atomic.Int64
+		isBlocked := make(chan struct{})
+		s.config.FinishDeferredWork, s.batchSlots = func() { finishCount.Add(1) }, semaphore.NewWeighted(2)
+		s.SetInlineHandler(inlineMethod, func(stream *Stream, _ []byte) bool {
+			stream.DeferWork(workFunc(func() {
+				if stream.id == 1 {
+					<-isBlocked
+				}
+				stream.Respond(nil, wrapBytes(nil), nil)
+			}))
+			return true
+		})
+		var requests bytes.Buffer
+		connection := s.connectPipe()
+		client := newFrameClient(t, connection)
+		framer := client.Framer
+		client.Framer = http2.NewFramer(&requests, nil)
+		for range callCount {
+			client.sendRequest(inlineMethod, 0)
+		}
+		client.Framer = framer
+		_, err := connection.Write(requests.Bytes())
 		require.NoError(t, err)
-	}
-	require.InDelta(t, 11, s.getCounter("inline_calls"), 1)
+		for index := range callCount {
+			if index == callCount-maxDeferredCount {
+				close(isBlocked) // The first batch has not delayed the reader.
+			}
+			require.Equal(t, "0", client.readStatus())
+		}
+		synctest.Wait()
+		require.EqualValues(t, 3, finishCount.Load())
+	})
 }
 
 func TestGracefulStopCompletesCalls(t *testing.T) {

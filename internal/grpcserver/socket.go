@@ -3,6 +3,7 @@ package grpcserver
 import (
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"syscall"
@@ -26,8 +27,10 @@ type Socket struct {
 	encrypter *tls.Conn
 	// certificateName is the result of GetCertificateName for encrypter.
 	certificateName string
-	input           inputCounters
-	writer          *rawsocket.Writer
+	// reader buffers the input once a Server reads it. Above TLS, a buffer would hold one record, often one request.
+	reader io.Reader
+	input  inputCounters
+	writer *rawsocket.Writer
 
 	// mutex guards the fields below, because TLS also writes during a read, to answer a key update.
 	mutex sync.Mutex
@@ -64,6 +67,14 @@ func adoptSocket(accepted net.Conn) (outermost net.Conn, socket *Socket) {
 			return socket, socket
 		}
 	}
+}
+
+// Read implements net.Conn.
+func (s *Socket) Read(buffer []byte) (int, error) {
+	if s.reader != nil {
+		return s.reader.Read(buffer)
+	}
+	return s.readNetwork(buffer)
 }
 
 // Write implements net.Conn.
