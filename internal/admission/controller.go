@@ -131,7 +131,12 @@ func (c *Controller) HasWindowSpace(queue QueueState) bool {
 	return queue.ReleasedCount < int(c.windowCount.Load()) && queue.ReleasedBytes < windowBytes
 }
 
-// RecordDrop counts an admitted proposal that was removed because its caller has cancelled.
+// HasExcess reports whether queue exceeds the limit of an overload, and has a proposal that waits for the window.
+func (c *Controller) HasExcess(queue QueueState) bool {
+	return queue.PendingCount > max(queue.ReleasedCount, int(c.limit.Load()))
+}
+
+// RecordDrop counts an admitted proposal that was removed as excess, or because its caller has cancelled.
 func (c *Controller) RecordDrop() { c.metrics.droppedProposals.Inc() }
 
 // AdmitForeground reports whether a write may join queue. hasMemory is false if the queue's memory budget is exhausted.

@@ -5,7 +5,7 @@ import "time"
 const (
 	// A queue is long if it takes more than burstDelay to serve. In an overload it is held at targetDelay.
 	burstDelay  = 250 * time.Millisecond
-	targetDelay = 60 * time.Millisecond
+	targetDelay = 30 * time.Millisecond
 	// A long queue is an overload once it has grown by 1/growthDivisor, and has grown in growthIntervalCount intervals. The
 	// queue behind a stall shrinks as soon as it is served, and that of a client with bounded concurrency is constant.
 	growthDivisor       = 8

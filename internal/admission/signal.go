@@ -51,7 +51,7 @@ func (s *delaySignal) updateBaseLatency(ended sample, hadBackgroundWork bool) {
 	switch {
 	case ended.appliedCount == 0:
 	case s.baseLatency == 0:
-		s.baseLatency = min(ended.meanLatency, targetDelay/4) // The first write may have waited for an election.
+		s.baseLatency = min(ended.meanLatency, targetDelay/2) // The first write may have waited for an election.
 	case difference < 0:
 		s.baseLatency += difference / fallIntervalCount
 	case hadBackgroundWork:

@@ -47,6 +47,23 @@ func (q *Queue) admitProposal(now time.Duration, proposed *Proposal) (charge adm
 	return charge, true
 }
 
+// refuseExcessProposals refuses the oldest held proposals while the queue exceeds its limit. They accumulate until an
+// overload is detected, and would be its slowest writes.
+func (q *Queue) refuseExcessProposals() {
+	if !q.controller.HasExcess(q.ordinary) {
+		return
+	}
+	for q.controller.HasExcess(q.ordinary) {
+		q.releasedSequence++
+		pending := q.findIncomplete(q.releasedSequence)
+		if pending != nil && pending.isHeld {
+			q.takeCallback(pending)(nil, request.ErrOverloaded)
+			q.controller.RecordDrop()
+		}
+	}
+	q.recordFailures()
+}
+
 // releaseProposals passes the oldest held proposals to SendForwards, while the window has space.
 func (q *Queue) releaseProposals() {
 	for q.releasedSequence < q.lastSequence && q.controller.HasWindowSpace(q.ordinary) {

@@ -161,6 +161,7 @@ func (q *Queue) ShouldDelayForward(now time.Duration, lastIndex uint64) bool {
 
 // SendForwards passes the unsent proposals to send, for the leader of term. send must not retain Forward.Records.
 func (q *Queue) SendForwards(now time.Duration, term, lastIndex uint64, send func(Forward)) {
+	q.refuseExcessProposals()
 	for q.releaseProposals(); q.dropCancelledProposals(); {
 		q.releaseProposals()
 	}
