@@ -16,6 +16,8 @@ type Client struct {
 	HasInputBacklog atomic.Bool
 	// pendingCost is that of the client's incomplete proposals.
 	pendingCost atomic.Int64
+	// remainingDecodeCount is the number of writes that are exempt from an early refusal because they may be small.
+	remainingDecodeCount atomic.Int64
 	// lastGrantTime is the logicalTime at which the client last ended a wait for a FairSemaphore.
 	lastGrantTime atomic.Uint64
 }

@@ -12,6 +12,12 @@ const (
 	expeditedWindowDivisor = 2
 	// A client with up to guaranteedCost pending counts against that part of the largest window, and not of the current one.
 	guaranteedCost = 4
+	// SmallWriteBytes is the size below which a write, such as that of a Node Lease, does not wait for large ones.
+	SmallWriteBytes = 2 << 10
+	// Such writes take at most smallWindowEighths of the window, beside the proposals of low-volume clients.
+	smallWindowEighths = 3
+	// After a small write, this many of its client's writes are decoded, whose size the headers do not show.
+	decodedWritesPerSmallWrite = 64
 )
 
 // fairnessState finds the clients whose proposals are expedited: they bypass the queue and its limits, which other
@@ -19,8 +25,12 @@ const (
 type fairnessState struct {
 	// These are the sums of Client.pendingCost, and of its squares.
 	totalCost, totalSquaredCost int64
-	expeditedCost               int64
-	maxLowVolumeCost            atomic.Int64
+	// expeditedCost covers the proposals that are expedited for their client, and smallCost those for their size.
+	expeditedCost, smallCost int64
+	maxLowVolumeCost         atomic.Int64
+	// largeCost is the part of totalCost from proposals of bytesPerCost or more. isMostlyLarge is set if that is most.
+	largeCost     int64
+	isMostlyLarge atomic.Bool
 }
 
 // Charge is what one incomplete proposal counts against its client.
@@ -28,6 +38,8 @@ type Charge struct {
 	client      *Client
 	cost        int32
 	IsExpedited bool
+	// isSmall is set if the proposal is expedited for its size.
+	isSmall bool
 }
 
 // IsLowVolume reports whether client, with another proposal of sizeBytes, has far less pending than the others. It takes
@@ -39,7 +51,12 @@ func (c *Controller) IsLowVolume(client *Client, sizeBytes int) bool {
 // IsExemptFromEarlyRefusal reports whether a write of client must be decoded, whatever AdmitHeaders would decide. The
 // calls that wait in sockets are no reason to refuse a client that has none there, and none pending. It takes no lock.
 func (c *Controller) IsExemptFromEarlyRefusal(client *Client) bool {
-	return c.IsLowVolume(client, 0) || client != nil && client.pendingCost.Load() == 0 && !client.HasInputBacklog.Load() && !c.isQueueFull.Load()
+	if client == nil {
+		return false
+	}
+	isQueueFull := c.isQueueFull.Load()
+	return c.IsLowVolume(client, 0) || client.pendingCost.Load() == 0 && !client.HasInputBacklog.Load() && !isQueueFull ||
+		isQueueFull && c.fairness.isMostlyLarge.Load() && client.remainingDecodeCount.Add(-1) >= 0
 }
 
 func getCost(sizeBytes int) int64 { return int64(1 + sizeBytes/bytesPerCost) }
@@ -47,7 +64,17 @@ func getCost(sizeBytes int) int64 { return int64(1 + sizeBytes/bytesPerCost) }
 // NewCharge returns the charge of a proposal of sizeBytes. isBacklogged reports that the window or the memory is full.
 func (c *Controller) NewCharge(client *Client, sizeBytes int, isBacklogged bool) Charge {
 	charge := Charge{client: client, cost: int32(getCost(sizeBytes))}
-	if !isBacklogged && !c.isQueueFull.Load() || !c.IsLowVolume(client, sizeBytes) {
+	isSmall := client != nil && sizeBytes < SmallWriteBytes
+	if isSmall && client.remainingDecodeCount.Load() < decodedWritesPerSmallWrite {
+		client.remainingDecodeCount.Store(decodedWritesPerSmallWrite)
+	}
+	if !isBacklogged && !c.isQueueFull.Load() {
+		return charge
+	}
+	if isSmall && c.fairness.isMostlyLarge.Load() && c.fairness.smallCost < c.windowCount.Load()*smallWindowEighths/8 {
+		charge.IsExpedited, charge.isSmall = true, true
+	}
+	if charge.IsExpedited || !c.IsLowVolume(client, sizeBytes) {
 		return charge
 	}
 	clientCost := client.pendingCost.Load() + int64(charge.cost)
@@ -75,12 +102,20 @@ func (f *fairnessState) addCost(charge Charge, cost int64) {
 	if charge.client == nil {
 		return
 	}
-	if charge.IsExpedited {
+	if charge.isSmall {
+		f.smallCost += cost
+	} else if charge.IsExpedited {
 		f.expeditedCost += cost
 	}
 	clientCost := charge.client.pendingCost.Add(cost)
 	f.totalCost += cost
 	f.totalSquaredCost += cost * (2*clientCost - cost)
+	if charge.cost > 1 {
+		f.largeCost += cost
+	}
+	if isMostlyLarge := 2*f.largeCost > f.totalCost; isMostlyLarge != f.isMostlyLarge.Load() {
+		f.isMostlyLarge.Store(isMostlyLarge)
+	}
 	maxCost := f.totalSquaredCost / max(f.totalCost, 1) / lowVolumeDivisor
 	if maxCost != f.maxLowVolumeCost.Load() { // A store would invalidate the cache line of every connection's reader.
 		f.maxLowVolumeCost.Store(maxCost)

@@ -85,3 +85,39 @@ func TestManyClientsCannotBypassTheLimit(t *testing.T) {
 		require.Equal(t, limitCount, fillQueue(newFairnessQueue(), proposals[:clientCount]...))
 	}
 }
+
+func TestSmallWritesBypassLargeOnesOfTheSameClient(t *testing.T) {
+	queue, large := newFairnessQueue(), newClientProposal(10<<10, false)
+	small, client := large, admission.GetClient(large.Caller)
+	small.CommandBytes = 700
+	fillQueue(queue, large)
+	sendForwards(queue, 0)
+	require.False(t, queue.controller.IsExemptFromEarlyRefusal(client), "the client has sent only large writes")
+	for range 1000 {
+		require.NoError(t, queue.AddProposal(0, small))
+		require.Equal(t, []uint64{queue.lastSequence}, sendForwards(queue, 0))
+		queue.CompleteProposals(0, []Result{{Sequence: queue.lastSequence}})
+		require.Zero(t, fillQueue(queue, large))
+		require.True(t, queue.controller.IsExemptFromEarlyRefusal(client))
+	}
+	require.Less(t, fillQueue(queue, small), fairnessWindowCount/2)
+	require.NoError(t, queue.AddProposal(0, newClientProposal(700, false)), "small writes leave room for other clients")
+	require.NoError(t, queue.CheckInvariants())
+}
+
+func TestOvertakenLargeProposalIsResentOnlyAfterLargeOnesStall(t *testing.T) {
+	queue, small, large := newFairnessQueue(), newClientProposal(10, false), newClientProposal(10, false)
+	large.Payload = make([]byte, admission.SmallWriteBytes)
+	applySmallProposal := func(now time.Duration) (resentSequences []uint64) {
+		require.NoError(t, queue.AddProposal(now, small))
+		sendForwards(queue, now)
+		queue.CompleteProposals(now, []Result{{Sequence: queue.lastSequence}})
+		queue.CheckTimeouts(now, 1, false)
+		return sendForwards(queue, now)
+	}
+	queue.config.ElectionTimeout = time.Second
+	require.NoError(t, queue.AddProposal(0, large))
+	require.Empty(t, applySmallProposal(0))
+	require.Empty(t, applySmallProposal(time.Second/2))
+	require.Equal(t, []uint64{1}, applySmallProposal(time.Second))
+}

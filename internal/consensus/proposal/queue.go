@@ -90,9 +90,21 @@ type Queue struct {
 	// forwardIndex is the last log index at forwardTime, when proposals were last sent.
 	forwardIndex uint64
 	forwardTime  time.Duration
-	// lastAppliedSequence is the sequence number of the ordinary proposal that was applied last, at lastAppliedTime.
-	lastAppliedSequence uint64
-	lastAppliedTime     time.Duration
+	// The leader keeps the order of the small ordinary proposals, and that of the large ones.
+	lastSmall, lastLarge appliedProposal
+}
+
+// appliedProposal describes the proposal of one class that was applied last.
+type appliedProposal struct {
+	sequence uint64
+	time     time.Duration
+}
+
+func (q *Queue) getLastApplied(record *logentry.Record) *appliedProposal {
+	if isSmall(record) {
+		return &q.lastSmall
+	}
+	return &q.lastLarge
 }
 
 // NewQueue returns an empty Queue. proposerID must be random per process.
@@ -234,12 +246,14 @@ func (q *Queue) CompleteProposals(now time.Duration, results []Result) {
 	for index := range results {
 		result := &results[index]
 		pending := q.findIncomplete(result.Sequence)
+		switch {
+		case pending == nil: // Its class is unknown.
+			q.lastSmall.time, q.lastLarge.time = now, now
+		case !pending.IsUrgent && !pending.charge.IsExpedited: // The others overtake proposals, which would then seem lost.
+			*q.getLastApplied(&pending.Record) = appliedProposal{result.Sequence, now}
+		}
 		if pending != nil {
 			result.Callback, result.Duration = q.takeCallback(pending), now-pending.startTime
-		}
-		// An urgent or expedited proposal overtakes others, which would then seem lost.
-		if pending == nil || !pending.IsUrgent && !pending.charge.IsExpedited {
-			q.lastAppliedSequence, q.lastAppliedTime = result.Sequence, now
 		}
 		if pending == nil || !pending.IsUrgent {
 			totalLatency += result.Duration
@@ -302,8 +316,6 @@ func (q *Queue) CheckTimeouts(now time.Duration, term uint64, isLeaderOverdue bo
 	if len(q.pending) == 0 || now-q.pending[0].startTime < resendInterval {
 		return 0
 	}
-	// While proposals complete in order, the rest are only slow, and resending them would add to an overload.
-	isStalled := now-q.lastAppliedTime >= q.config.ElectionTimeout
 	return q.failMatching(func(pending *pendingProposal) error {
 		switch {
 		case pending.sentTerm == 0 && isLeaderOverdue:
@@ -315,7 +327,10 @@ func (q *Queue) CheckTimeouts(now time.Duration, term uint64, isLeaderOverdue bo
 		}
 		// The interval grows with the proposal's age.
 		isDue := now-pending.sentTime >= max(resendInterval, pending.sentTime-pending.startTime)
-		if pending.sentTerm == term && isDue && (isStalled || pending.Sequence < q.lastAppliedSequence) {
+		// While proposals complete in order, the rest are only slow, and resending them would add to an overload.
+		last := q.getLastApplied(&pending.Record)
+		isStalled := now-last.time >= q.config.ElectionTimeout
+		if pending.sentTerm == term && isDue && (isStalled || pending.Sequence < last.sequence) {
 			q.markUnsent(pending)
 		}
 		return nil

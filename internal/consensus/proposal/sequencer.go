@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 )
 
@@ -21,9 +22,10 @@ const (
 
 // Sequencer is the leader's side of proposals during one term: it drops duplicates and packs records into entries.
 type Sequencer struct {
-	isUrgentCommand  func([]byte) bool
-	proposers        map[uint64]*proposerWindow
-	urgent, ordinary recordQueue
+	isUrgentCommand func([]byte) bool
+	proposers       map[uint64]*proposerWindow
+	// Each of these queues overtakes the later ones.
+	urgent, small, large recordQueue
 	// changes are the membership changes, which the caller appends one at a time.
 	changes []logentry.Record
 }
@@ -47,8 +49,10 @@ func (s *Sequencer) AcceptForward(forward Forward) {
 			s.PushChange(record)
 		case IsUrgent(&record, s.isUrgentCommand):
 			s.urgent.pushRecord(record)
+		case isSmall(&record):
+			s.small.pushRecord(record)
 		default:
-			s.ordinary.pushRecord(record)
+			s.large.pushRecord(record)
 		}
 	}
 }
@@ -72,10 +76,13 @@ func (s *Sequencer) GetUrgentCount() int { return len(s.urgent.records) }
 
 // IsEntryDue reports whether commands are queued and the pipeline, with uncommittedCount entries, has room for them.
 func (s *Sequencer) IsEntryDue(uncommittedCount uint64, sinceLastEntry time.Duration) bool {
-	queuedBytes := s.urgent.sizeBytes + s.ordinary.sizeBytes
+	queuedBytes := s.urgent.sizeBytes + s.small.sizeBytes + s.large.sizeBytes
 	return queuedBytes > 0 && uncommittedCount < maxUncommittedEntryCount &&
 		(uncommittedCount < batchingEntryCount || queuedBytes >= maxEntryBytes || sinceLastEntry >= maxBatchingDelay)
 }
+
+// isSmall reports whether record overtakes the large ones that wait on the leader.
+func isSmall(record *logentry.Record) bool { return len(record.Payload) < admission.SmallWriteBytes }
 
 // getChargedBytes returns the size by which record counts toward maxEntryBytes.
 func getChargedBytes(record logentry.Record) int {
@@ -131,7 +138,7 @@ func (w *proposerWindow) accept(sequence, minSequence uint64) bool {
 // DropExpiredRecords removes the queued records for which their proposer no longer waits. While nothing commits, they
 // would otherwise accumulate without a bound.
 func (s *Sequencer) DropExpiredRecords() {
-	for _, queue := range []*recordQueue{&s.urgent, &s.ordinary} {
+	for _, queue := range []*recordQueue{&s.urgent, &s.small, &s.large} {
 		queue.records = slices.DeleteFunc(queue.records, func(queued logentry.Record) bool {
 			isExpired := queued.Sequence < s.proposers[queued.ProposerID].minSequence
 			if isExpired {
@@ -154,26 +161,29 @@ func (s *Sequencer) PackUrgentEntry(appendRecords func([]logentry.Record) bool) 
 func compareProposers(a, b logentry.Record) int { return cmp.Compare(a.ProposerID, b.ProposerID) }
 
 // PackEntry passes the records of the next entry to appendRecords, and removes them if it succeeds. Urgent records can
-// take half of an entry from ordinary ones, so that neither class starves the other.
+// take half of an entry from ordinary ones, and small ones half of the remainder, so that no class starves another.
 func (s *Sequencer) PackEntry(appendRecords func([]logentry.Record) bool) {
-	urgent := s.urgent.getPrefix(max(maxEntryBytes/2, maxEntryBytes-s.ordinary.sizeBytes))
-	ordinary := s.ordinary.getPrefix(max(maxEntryBytes-urgent.sizeBytes, 1))
-	records := ordinary.records
-	if len(urgent.records) > 0 {
-		records = slices.Concat(urgent.records, records)
+	urgent := s.urgent.getPrefix(max(maxEntryBytes/2, maxEntryBytes-s.small.sizeBytes-s.large.sizeBytes))
+	ordinaryBytes := maxEntryBytes - urgent.sizeBytes
+	small := s.small.getPrefix(max(ordinaryBytes/2, ordinaryBytes-s.large.sizeBytes, 1))
+	large := s.large.getPrefix(max(ordinaryBytes-small.sizeBytes, 1))
+	records := small.records
+	if len(urgent.records)+len(large.records) > 0 {
+		records = slices.Concat(urgent.records, small.records, large.records)
 	}
 	// The records are concurrent, so any order is valid. Grouping them by proposer yields the fewest batches.
 	slices.SortStableFunc(records, compareProposers)
 	if appendRecords(records) {
 		s.urgent.removePrefix(urgent)
-		s.ordinary.removePrefix(ordinary)
+		s.small.removePrefix(small)
+		s.large.removePrefix(large)
 	}
 }
 
 // PackAllEntries repeats PackEntry until no command is queued. It returns false if appendRecords fails.
 func (s *Sequencer) PackAllEntries(appendRecords func([]logentry.Record) bool) bool {
 	isAppended := true
-	for isAppended && len(s.urgent.records)+len(s.ordinary.records) > 0 {
+	for isAppended && len(s.urgent.records)+len(s.small.records)+len(s.large.records) > 0 {
 		s.PackEntry(func(records []logentry.Record) bool {
 			isAppended = appendRecords(records)
 			return isAppended

@@ -75,3 +75,30 @@ func TestSlowCommitsDelayAnEntryOnlyUntilThePipelineIsFull(t *testing.T) {
 	require.True(t, sequencer.IsEntryDue(maxUncommittedEntryCount-1, maxBatchingDelay))
 	require.False(t, sequencer.IsEntryDue(maxUncommittedEntryCount, time.Second))
 }
+
+func TestSmallRecordsOvertakeLargeOnesWithoutStarvingThem(t *testing.T) {
+	sequencer, sequence := NewSequencer(func([]byte) bool { return false }), uint64(0)
+	forwardRecords := func(payloadBytes, count int) {
+		for range count {
+			sequence++
+			record := logentry.Record{Sequence: sequence, Kind: logentry.KindCommand, Payload: make([]byte, payloadBytes)}
+			sequencer.AcceptForward(Forward{Records: []logentry.Record{record}})
+		}
+	}
+	measureNextEntry := func() map[int]int {
+		totalBytes := map[int]int{}
+		sequencer.PackEntry(func(records []logentry.Record) bool {
+			for _, packed := range records {
+				totalBytes[len(packed.Payload)] += len(packed.Payload)
+			}
+			return true
+		})
+		return totalBytes
+	}
+	forwardRecords(10000, 100)
+	forwardRecords(700, 1)
+	require.Equal(t, 700, measureNextEntry()[700])
+	forwardRecords(700, 1000)
+	totalBytes := measureNextEntry()
+	require.InEpsilon(t, totalBytes[700], totalBytes[10000], 0.1)
+}
