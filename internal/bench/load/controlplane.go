@@ -187,7 +187,11 @@ func (w *controlPlaneWorkload) tryStartUpdate(at schedule, kind, position int) b
 	if !updated.tryAcquire() {
 		return false
 	}
-	w.session.startWrite(w.newPut(at, updated, w.getIndex(kind, w.getNumber(position)), w.kinds[kind].valueBytes))
+	s, update := w.session, w.newPut(at, updated, w.getIndex(kind, w.getNumber(position)), w.kinds[kind].valueBytes)
+	if kind == nodeLeaseResource && s.config.isLargeCluster() {
+		update.onApplied = func() { at.step.NodeLeaseWrite.Record(s.getElapsed()-at.time, 1) }
+	}
+	s.startWrite(update)
 	return true
 }
 

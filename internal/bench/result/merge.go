@@ -81,6 +81,7 @@ func (s *Share) addShare(other *Share) {
 	for index, step := range s.Steps {
 		step.Lag.Add(&other.Steps[index].Lag)
 		step.Read.Add(&other.Steps[index].Read)
+		step.NodeLeaseWrite.Add(&other.Steps[index].NodeLeaseWrite)
 		// The cluster was stalled only while every share was, so this is an upper bound.
 		step.StallMillis = min(step.StallMillis, other.Steps[index].StallMillis)
 		step.Errors = addCounts(step.Errors, other.Steps[index].Errors)

@@ -41,6 +41,7 @@ type Step struct {
 	Write                        Latency            `json:"write"`
 	Delivery                     Latency            `json:"delivery"`
 	Read                         Latency            `json:"read,omitzero"`
+	NodeLeaseWrite               Latency            `json:"node_lease_write,omitzero"`
 	WorstSecondWriteP99Millis    float64            `json:"worst_second_write_p99_ms"`
 	WorstSecondDeliveryP99Millis float64            `json:"worst_second_delivery_p99_ms"`
 	LongestStallMillis           int64              `json:"longest_stall_ms"`
@@ -130,7 +131,8 @@ func summarizeRun(total *Share, shareUsage map[int][]ShareUsage) *Result {
 func SummarizeStep(record *StepRecord, seconds []*SecondRecord) Step {
 	step := Step{
 		Name: record.Name, Rate: record.Rate, StartSecond: record.StartSecond, DurationSeconds: len(seconds),
-		Read: record.Read.Summarize(), GeneratorLag: record.Lag.Summarize(), LongestStallMillis: record.StallMillis,
+		NodeLeaseWrite: record.NodeLeaseWrite.Summarize(),
+		Read:           record.Read.Summarize(), GeneratorLag: record.Lag.Summarize(), LongestStallMillis: record.StallMillis,
 		Errors: addCounts(record.Errors, nil), Measurements: record.Measurements,
 	}
 	var write, delivery Histogram

@@ -114,15 +114,17 @@ type SecondRecord struct {
 
 // StepRecord covers the seconds [StartSecond, EndSecond), which have one target rate.
 type StepRecord struct {
-	Name         string             `json:"name"`
-	Rate         int                `json:"rate"`
-	StartSecond  int                `json:"start_second"`
-	EndSecond    int                `json:"end_second"`
-	StallMillis  int64              `json:"stall_ms"` // Longest time without an acknowledgement that one of its writes ended.
-	Lag          Histogram          `json:"lag"`
-	Read         Histogram          `json:"read"`
-	Errors       map[string]uint64  `json:"errors,omitempty"`
-	Measurements map[string]float64 `json:"measurements,omitempty"`
+	Name        string    `json:"name"`
+	Rate        int       `json:"rate"`
+	StartSecond int       `json:"start_second"`
+	EndSecond   int       `json:"end_second"`
+	StallMillis int64     `json:"stall_ms"` // Longest time without an acknowledgement that one of its writes ended.
+	Lag         Histogram `json:"lag"`
+	Read        Histogram `json:"read"`
+	// NodeLeaseWrite covers the acknowledged writes of Node Leases in a large cluster.
+	NodeLeaseWrite Histogram          `json:"node_lease_write,omitzero"`
+	Errors         map[string]uint64  `json:"errors,omitempty"`
+	Measurements   map[string]float64 `json:"measurements,omitempty"`
 }
 
 // Share is the record of one load-generating process.

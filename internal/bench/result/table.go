@@ -33,6 +33,9 @@ func (r *Result) WriteTable(output io.Writer) error {
 	r.writeProxyRows(table)
 	_ = table.Flush() // A strings.Builder cannot fail.
 	for _, step := range r.Steps {
+		if leases := step.NodeLeaseWrite; leases.Count > 0 {
+			fmt.Fprintf(&text, "%s at %d/s: %d Node Lease writes took %s ms\n", step.Name, step.Rate, leases.Count, leases)
+		}
 		for _, name := range slices.Sorted(maps.Keys(step.Measurements)) {
 			fmt.Fprintf(&text, "%s: %s = %.6g\n", step.Name, name, step.Measurements[name])
 		}
