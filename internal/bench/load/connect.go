@@ -43,6 +43,9 @@ func (s *Session) openWriters(connCount int) (caller, error) {
 		TLS: config.Routes[0].WriteTLS, Poller: s.poller, AcceptsGzip: config.AcceptsGzip,
 		ReceivedBytes: &s.writerReceivedBytes, Timeout: config.RequestTimeout,
 	}
+	if config.Workload == Heartbeats {
+		options.Batcher = &s.batcher
+	}
 	if config.IsControlPlane() {
 		return rpc.NewPool(s.ctx, endpoints, config.ShareIndex, connCount, options)
 	}

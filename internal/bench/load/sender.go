@@ -13,7 +13,10 @@ import (
 const (
 	// ratePerSender keeps a sender, whose cost is mostly the write system call, under a third of a core.
 	ratePerSender = 5000
-	maxSleep      = 50 * time.Millisecond
+	// A sender of heartbeats writes the requests that are due together, up to maxBatchCount, on a few connections.
+	ratePerBatchingSender = 60_000
+	maxBatchCount         = 64
+	maxSleep              = 50 * time.Millisecond
 	// A sender that draws this many busy slots in a row waits for busyDelay.
 	maxBusyDrawCount = 32
 	busyDelay        = 200 * time.Microsecond
@@ -38,13 +41,21 @@ func (s *Session) runSender(step *result.StepRecord, rate float64, endTime *atom
 	defer timing.ReduceWakeupDelay()()
 	pickSlot := s.workload.newSlotPicker(random)
 	at := schedule{step, time.Duration(step.StartSecond) * time.Second}
-	for {
+	s.batcher.OpenBatch()
+	defer s.batcher.CloseBatch()
+	for batchCount := 0; ; {
 		at.time += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
 		slot := pickSlot()
 		if slot%s.config.ShareCount != s.config.ShareIndex {
 			continue
 		}
-		if !s.sleepUntil(at.time, endTime) {
+		if batchCount++; batchCount > maxBatchCount || at.time > s.getElapsed() {
+			s.batcher.CloseBatch()
+			s.sleepUntil(at.time, endTime)
+			s.batcher.OpenBatch()
+			batchCount = 1
+		}
+		if int64(at.time) >= endTime.Load() || s.ctx.Err() != nil {
 			return
 		}
 		if s.inFlightCount.Load() >= int64(s.config.MaxInFlight) {
@@ -55,23 +66,24 @@ func (s *Session) runSender(step *result.StepRecord, rate float64, endTime *atom
 		// queue, and writing to it would measure conflicts.
 		for drawCount := 1; !s.workload.tryStartWrite(at, slot, random) && s.ctx.Err() == nil; drawCount++ {
 			if slot = s.getOwnSlot(pickSlot()); drawCount%maxBusyDrawCount == 0 {
+				s.batcher.CloseBatch()
 				timing.Sleep(busyDelay)
+				s.batcher.OpenBatch()
 			}
 		}
 		step.Lag.Record(s.getElapsed()-at.time, 1)
 	}
 }
 
-// sleepUntil reports whether target was reached before endTime and without a failure.
-func (s *Session) sleepUntil(target time.Duration, endTime *atomic.Int64) bool {
+// sleepUntil returns early if target is not before endTime, or after a failure.
+func (s *Session) sleepUntil(target time.Duration, endTime *atomic.Int64) {
 	for int64(target) < endTime.Load() && s.ctx.Err() == nil {
 		delay := target - s.getElapsed()
 		if delay <= 0 {
-			return true
+			return
 		}
 		timing.Sleep(min(delay, maxSleep))
 	}
-	return false
 }
 
 // getOwnSlot returns this share's slot that is nearest in rank to slot.

@@ -42,8 +42,9 @@ type Session struct {
 	poller   *rpc.Poller // Reads the writers and the timed streams.
 	// resumedPoller reads the streams after a suspension. In poller, their history would delay the responses to writes.
 	resumedPoller *rpc.Poller
-	writers       []caller  // One for each resource, or one for all.
-	control       *rpc.Pool // Preload, lists, leases, compaction and barriers, which must not delay timed responses.
+	writers       []caller    // One for each resource, or one for all.
+	batcher       rpc.Batcher // Of the writers, in the heartbeats workload.
+	control       *rpc.Pool   // Preload, lists, leases, compaction and barriers, which must not delay timed responses.
 	leases        leasePool
 	watchers      []*watcher
 	openTime      time.Time

@@ -98,6 +98,9 @@ func (s *Session) sleepUntilSecond(second int) error {
 func (s *Session) startSenders(record *result.StepRecord, endTime *atomic.Int64) (wait func()) {
 	var senders sync.WaitGroup
 	divisor := ratePerSender * s.config.ShareCount
+	if s.config.Workload == Heartbeats {
+		divisor = ratePerBatchingSender * s.config.ShareCount
+	}
 	senderCount := (record.Rate + divisor - 1) / divisor
 	for index := range senderCount {
 		stream := dataset.MixHash(dataset.MixHash(uint64(s.config.ShareIndex), uint64(len(s.share.Steps))), uint64(index))

@@ -33,6 +33,7 @@ type Options struct {
 	Timeout       time.Duration // Of a unary call; default 15 s.
 	WindowBytes   int           // Receive window of a stream; default 4 MiB.
 	Poller        *Poller       // Optional. Callbacks must then not block.
+	Batcher       *Batcher      // Optional.
 	AcceptsGzip   bool
 	ReceivedBytes *atomic.Int64 // Optional counter of the bytes that are read from the socket.
 }
@@ -143,7 +144,9 @@ func (c *Conn) sendMessage(stream *Stream, message Message) {
 		}
 	}
 	stream.unsent = append(stream.unsent, message...)
-	c.flushFrames()
+	if !c.options.Batcher.tryDeferFlush(c) {
+		c.flushFrames()
+	}
 }
 
 // writeData frames as much of data as the send windows allow and returns the rest.

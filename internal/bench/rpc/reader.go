@@ -150,7 +150,6 @@ func (r *frameReader) handleData(streamID uint32, payloadBytes int, data []byte)
 	if stream != nil {
 		r.acknowledgeBytes(stream.id, &stream.unacknowledgedBytes, payloadBytes, r.options.WindowBytes)
 	}
-	r.flushFrames()
 	r.mutex.Unlock()
 	if stream == nil {
 		return
@@ -166,6 +165,7 @@ func (r *frameReader) acknowledgeBytes(streamID uint32, unacknowledgedBytes *int
 	if *unacknowledgedBytes += byteCount; *unacknowledgedBytes >= windowBytes/4 {
 		_ = r.framer.WriteWindowUpdate(streamID, uint32(*unacknowledgedBytes))
 		*unacknowledgedBytes = 0
+		r.flushFrames()
 	}
 }
 
