@@ -50,7 +50,8 @@ func (s *service) needsAudit(ctx context.Context, method string) bool {
 		return status.RequestsAudit(ctx)
 	case historypb.History_ListVersions_FullMethodName:
 		return true
-	case pb.KV_Range_FullMethodName, pb.KV_RangeStream_FullMethodName, pb.KV_Txn_FullMethodName, pb.Watch_Watch_FullMethodName:
+	case pb.KV_Range_FullMethodName, pb.KV_RangeStream_FullMethodName, pb.KV_Txn_FullMethodName,
+		pb.Watch_Watch_FullMethodName:
 		return status.ReadsHistory(ctx) && !grpcserver.GetStream(ctx).IsFromProxy() // A proxy audits its own clients.
 	case deltapb.Delta_ReadEvents_FullMethodName:
 		return !grpcserver.GetStream(ctx).IsFromProxy()

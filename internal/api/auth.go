@@ -59,8 +59,8 @@ func (s *authServer) runHasher(ctx context.Context, hash func() error) error {
 	return hash()
 }
 
-// handleAuthenticate also works without a majority. A token for an outdated password is invalid on every server that has
-// applied the new one.
+// handleAuthenticate also works without a majority. A token for an outdated password is invalid on every server that
+// has applied the new one.
 func (s *authServer) handleAuthenticate(ctx context.Context, request *pb.AuthenticateRequest) (any, error) {
 	if member := s.Backend.GetStatus(); !member.IsServing && s.Forwarder != nil {
 		response, err := s.forwardUnary(ctx, pb.Auth_Authenticate_FullMethodName, request)
@@ -103,7 +103,8 @@ func (s *authServer) hashPassword(ctx context.Context, password string) (hash []
 func (s *authServer) executeChange(ctx context.Context, change *accesspb.Change) (*pb.ResponseHeader, error) {
 	if store := s.Backend.GetStore(); !store.GetClusterVersion().Has(clusterversion.AccessControl) {
 		// Another member may have applied the version.
-		if err := s.prepareRead(ctx, false); err != nil || !store.GetClusterVersion().Has(clusterversion.AccessControl) {
+		err := s.prepareRead(ctx, false)
+		if err != nil || !store.GetClusterVersion().Has(clusterversion.AccessControl) {
 			return nil, cmp.Or(err, mvcc.ErrUsersUnavailable)
 		}
 	}
@@ -137,7 +138,10 @@ func (s *authServer) AuthStatus(ctx context.Context, _ *pb.AuthStatusRequest) (*
 	}, err
 }
 
-func (s *authServer) UserAdd(ctx context.Context, request *pb.AuthUserAddRequest) (_ *pb.AuthUserAddResponse, err error) {
+func (s *authServer) UserAdd(
+	ctx context.Context,
+	request *pb.AuthUserAddRequest,
+) (_ *pb.AuthUserAddResponse, err error) {
 	change := &accesspb.Change{
 		Action: accesspb.Change_ADD_USER, User: []byte(request.Name), HasNoPassword: request.Options.GetNoPassword(),
 	}
@@ -169,7 +173,10 @@ func (s *authServer) UserChangePassword(
 func (s *authServer) UserDelete(
 	ctx context.Context, request *pb.AuthUserDeleteRequest,
 ) (*pb.AuthUserDeleteResponse, error) {
-	header, err := s.executeChange(ctx, &accesspb.Change{Action: accesspb.Change_DELETE_USER, User: []byte(request.Name)})
+	header, err := s.executeChange(
+		ctx,
+		&accesspb.Change{Action: accesspb.Change_DELETE_USER, User: []byte(request.Name)},
+	)
 	return &pb.AuthUserDeleteResponse{Header: header}, err
 }
 
@@ -224,7 +231,10 @@ func (s *authServer) RoleAdd(ctx context.Context, request *pb.AuthRoleAddRequest
 func (s *authServer) RoleDelete(
 	ctx context.Context, request *pb.AuthRoleDeleteRequest,
 ) (*pb.AuthRoleDeleteResponse, error) {
-	header, err := s.executeChange(ctx, &accesspb.Change{Action: accesspb.Change_DELETE_ROLE, Role: []byte(request.Role)})
+	header, err := s.executeChange(
+		ctx,
+		&accesspb.Change{Action: accesspb.Change_DELETE_ROLE, Role: []byte(request.Role)},
+	)
 	return &pb.AuthRoleDeleteResponse{Header: header}, err
 }
 
@@ -233,7 +243,11 @@ func (s *authServer) RoleGrantPermission(
 ) (*pb.AuthRoleGrantPermissionResponse, error) {
 	change := &accesspb.Change{Action: accesspb.Change_GRANT_PERMISSION, Role: []byte(request.Name)}
 	if granted := request.Perm; granted != nil {
-		change.Permission = &accesspb.Permission{Type: int32(granted.PermType), Key: granted.Key, RangeEnd: granted.RangeEnd}
+		change.Permission = &accesspb.Permission{
+			Type:     int32(granted.PermType),
+			Key:      granted.Key,
+			RangeEnd: granted.RangeEnd,
+		}
 	}
 	header, err := s.executeChange(ctx, change)
 	return &pb.AuthRoleGrantPermissionResponse{Header: header}, err

@@ -80,8 +80,6 @@ func (g *accessGuard) checkStream() error {
 		return granted.err
 	case g.isUnidentifiedLink(granted):
 		return errUnidentifiedLink
-	case g.method == pb.Lease_LeaseKeepAlive_FullMethodName && g.stream.IsFromMember():
-		return nil // Each renewal names its caller.
 	}
 	if request := g.rangeRequest.Load(); request != nil {
 		return g.checkKeys(request)
@@ -89,10 +87,13 @@ func (g *accessGuard) checkStream() error {
 	return g.service.checkRequest(*granted, required, nil)
 }
 
-// isUnidentifiedLink detects a proxy of an earlier release, which would lend its certificate's permissions to its clients.
+// isUnidentifiedLink detects a proxy of an earlier release, which would lend its certificate's permissions to its
+// clients.
 func (g *accessGuard) isUnidentifiedLink(granted *grant) bool {
-	isDelta := g.method == deltapb.Delta_Subscribe_FullMethodName || g.method == deltapb.Delta_ExecuteTxns_FullMethodName
-	return isDelta && granted.caller.User != "" && granted.caller.Revision == 0 && !g.stream.HasMetadata(grpcserver.LinkKey)
+	isDelta := g.method == deltapb.Delta_Subscribe_FullMethodName ||
+		g.method == deltapb.Delta_ExecuteTxns_FullMethodName
+	return isDelta && granted.caller.User != "" && granted.caller.Revision == 0 &&
+		!g.stream.HasMetadata(grpcserver.LinkKey)
 }
 
 // identifyTxn returns the caller of a transaction of ExecuteTxns, whose header has named. Only a trusted proxy may name
@@ -145,7 +146,12 @@ func (s *service) newAccessGuard(ctx context.Context, method string) *accessGuar
 // newAuthorizedStream returns stream with an accessGuard in its context.
 func (s *service) newAuthorizedStream(stream grpc.ServerStream, method string) *authorizedStream {
 	guard := s.newAccessGuard(stream.Context(), method)
-	return &authorizedStream{stream, context.WithValue(stream.Context(), accessGuardKey{}, guard), guard, guard.polledAccess}
+	return &authorizedStream{
+		stream,
+		context.WithValue(stream.Context(), accessGuardKey{}, guard),
+		guard,
+		guard.polledAccess,
+	}
 }
 
 // authorizedStream checks the messages that no handler of this server checks, since they can be forwarded to etcd.

@@ -87,8 +87,8 @@ func TestNoMethodServesAnonymousCallerInAnyServerState(t *testing.T) {
 				}
 				err := callWithEmptyRequest(ctx, connection, method)
 				// A member validates a RangeStream before it forwards that.
-				isForwarded := (!state.status.IsServing || state.status.IsStalled) &&
-					(grpcstatus.Convert(err).Message() == "sent to another server" || errors.Is(err, rpctypes.ErrGRPCEmptyKey))
+				isForwarded := grpcstatus.Code(err) == codes.Aborted || errors.Is(err, rpctypes.ErrGRPCEmptyKey)
+				isForwarded = isForwarded && (!state.status.IsServing || state.status.IsStalled)
 				if !isForwarded && grpcstatus.Code(err) != codes.Unavailable {
 					require.ErrorIs(t, err, rpctypes.ErrGRPCUserEmpty, "%s in state %s", method.FullMethod, state.name)
 				}
@@ -126,7 +126,8 @@ func TestRevocationBetweenProposalAndApplyDeniesWrite(t *testing.T) {
 			require.NoError(t, err)
 			stream, err := deltapb.NewDeltaClient(s.connection).ExecuteTxns(ctx)
 			require.NoError(t, err)
-			require.NoError(t, stream.Send(&deltapb.ExecuteTxnsRequest{Txns: []*deltapb.Txn{{Id: 1, Command: command}}}))
+			batch := &deltapb.ExecuteTxnsRequest{Txns: []*deltapb.Txn{{Id: 1, Command: command}}}
+			require.NoError(t, stream.Send(batch))
 			response, err := stream.Recv()
 			require.NoError(t, err)
 			return grpcstatus.Error(codes.Code(response.Results[0].ErrorCode), response.Results[0].ErrorMessage)
@@ -167,7 +168,10 @@ func TestTokenExpiresOnlyWhileUnused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backend := newLocalBackend(t, memory.New())
 		backend.enableAuthentication(t)
-		_, connection := serveInMemory(t, api.Config{Backend: backend, Member: backend, Tuning: api.Tuning{TokenTTL: time.Minute}})
+		_, connection := serveInMemory(
+			t,
+			api.Config{Backend: backend, Member: backend, Tuning: api.Tuning{TokenTTL: time.Minute}},
+		)
 		ctx := backend.addTenantToken(t.Context())
 		callAfter := func(delay time.Duration) error {
 			time.Sleep(delay)

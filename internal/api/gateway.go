@@ -51,7 +51,8 @@ func newGateway(
 		}}),
 		runtime.WithErrorHandler(writeGatewayError),
 		runtime.WithMetadata(func(_ context.Context, request *http.Request) metadata.MD {
-			return metadata.Join(describeClient(request.RemoteAddr, getSubject(request.TLS)), nameGatewayCaller(request))
+			client := describeClient(request.RemoteAddr, getSubject(request.TLS))
+			return metadata.Join(client, nameGatewayCaller(request))
 		}))
 	for _, registerService := range []func(context.Context, *runtime.ServeMux, *grpc.ClientConn) error{
 		gw.RegisterKVHandler, gw.RegisterWatchHandler, gw.RegisterLeaseHandler,
@@ -67,8 +68,9 @@ func newGateway(
 
 // nameGatewayCaller returns the metadata that follows any caller whom the client has named itself.
 func nameGatewayCaller(request *http.Request) metadata.MD {
+	token := grpcserver.ParseToken(request.Header.Get("Grpc-Metadata-Token"), request.Header.Get("Authorization"))
 	return metadata.Pairs(grpcserver.CallerKey, auth.Credentials{
-		Token:           grpcserver.ParseToken(request.Header.Get("Grpc-Metadata-Token"), request.Header.Get("Authorization")),
+		Token:           token,
 		CertificateName: grpcserver.GetCertificateName(request.TLS),
 	}.Encode())
 }

@@ -46,19 +46,25 @@ func registerPath[Request, Result any](
 		_, _ = io.Copy(io.Discard, request.Body)
 		return call(ctx, message)
 	}
-	return mux.HandlePath(http.MethodPost, path, func(writer http.ResponseWriter, request *http.Request, _ map[string]string) {
-		ctx, cancel := context.WithCancel(runtime.NewServerMetadataContext(request.Context(), runtime.ServerMetadata{}))
-		defer cancel()
-		_, marshaler := runtime.MarshalerForRequest(mux, request)
-		result, err := startCall(ctx, marshaler, request)
-		switch stream, isStream := result.(lockpb.Election_ObserveClient); {
-		case err != nil:
-			runtime.HTTPError(ctx, mux, marshaler, writer, request, err)
-		case isStream:
-			receive := func() (proto.Message, error) { return stream.Recv() }
-			runtime.ForwardResponseStream(ctx, mux, marshaler, writer, request, receive)
-		default:
-			runtime.ForwardResponseMessage(ctx, mux, marshaler, writer, request, result.(proto.Message))
-		}
-	})
+	return mux.HandlePath(
+		http.MethodPost,
+		path,
+		func(writer http.ResponseWriter, request *http.Request, _ map[string]string) {
+			ctx, cancel := context.WithCancel(
+				runtime.NewServerMetadataContext(request.Context(), runtime.ServerMetadata{}),
+			)
+			defer cancel()
+			_, marshaler := runtime.MarshalerForRequest(mux, request)
+			result, err := startCall(ctx, marshaler, request)
+			switch stream, isStream := result.(lockpb.Election_ObserveClient); {
+			case err != nil:
+				runtime.HTTPError(ctx, mux, marshaler, writer, request, err)
+			case isStream:
+				receive := func() (proto.Message, error) { return stream.Recv() }
+				runtime.ForwardResponseStream(ctx, mux, marshaler, writer, request, receive)
+			default:
+				runtime.ForwardResponseMessage(ctx, mux, marshaler, writer, request, result.(proto.Message))
+			}
+		},
+	)
 }

@@ -73,7 +73,10 @@ func (s *lockServer) addContender(
 		}
 		leaseID = granted.ID
 	}
-	added := contender{&lockpb.LeaderKey{Name: name, Key: fmt.Appendf(nil, "%s/%x", name, leaseID), Lease: leaseID}, value}
+	added := contender{
+		&lockpb.LeaderKey{Name: name, Key: fmt.Appendf(nil, "%s/%x", name, leaseID), Lease: leaseID},
+		value,
+	}
 	request := newGuardedTxn(added.LeaderKey, newPutOp(added.LeaderKey, value))
 	// The second range makes the permission for all contenders a condition of the write.
 	permissionProbe := newContenderRange(name, pb.RangeRequest_NONE)

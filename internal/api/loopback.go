@@ -23,10 +23,17 @@ type loopback struct {
 
 func newLoopback(maxResponseBytes int) loopback {
 	listener := bufconn.Listen(gatewayBufferBytes)
-	connection, err := grpc.NewClient("passthrough:loopback",
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }),
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(gatewayStreamWindowBytes),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)))
+	connection, err := grpc.NewClient(
+		"passthrough:loopback",
+		grpc.WithContextDialer(
+			func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) },
+		),
+		grpc.WithTransportCredentials(
+			insecure.NewCredentials(),
+		),
+		grpc.WithStaticStreamWindowSize(gatewayStreamWindowBytes),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
+	)
 	if err != nil {
 		panic(fmt.Sprint("create the loopback connection from constant options: ", err))
 	}

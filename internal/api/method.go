@@ -22,7 +22,7 @@ const (
 	UserAccess                       // Any identity.
 	KeyAccess                        // A permission for the keys of the request.
 	RootAccess                       // The root role. See isOpenToCaller for the exceptions.
-	DeferredAccess                   // The handler checks each of its watchers, transactions or calls.
+	DeferredAccess                   // The handler checks each of its watchers, renewals, transactions or calls.
 )
 
 // lagRoute is the route of a call on a member that is not serving.
@@ -110,7 +110,7 @@ var methodPolicies = map[string]methodPolicy{
 	pb.Lease_LeaseTimeToLive_FullMethodName: {access: KeyAccess, onMigration: sendToEtcd},
 	pb.Lease_LeaseLeases_FullMethodName:     {access: KeyAccess, onMigration: sendToEtcd},
 	pb.Lease_LeaseKeepAlive_FullMethodName: {
-		access: KeyAccess, onMigration: sendToEtcd, onProxy: handleLocally,
+		access: DeferredAccess, onMigration: sendToEtcd, onProxy: handleLocally,
 	},
 
 	pb.Cluster_MemberAdd_FullMethodName:     {access: RootAccess, isAudited: true},
@@ -178,7 +178,8 @@ var methodPolicies = map[string]methodPolicy{
 		access: KeyAccess, onMigration: refuseCall, onProxy: handleLocally, onLag: refuseOnLag,
 	},
 	deltapb.Delta_ExecuteTxns_FullMethodName: {
-		access: DeferredAccess, onMigration: refuseCall, onProxy: handleLocally, onLag: refuseOnLag, lifetime: endsByItself,
+		access: DeferredAccess, onMigration: refuseCall, onProxy: handleLocally, onLag: refuseOnLag,
+		lifetime: endsByItself,
 	},
 
 	migrationpb.Migration_GetState_FullMethodName:  {access: UserAccess},

@@ -139,6 +139,14 @@ func registerStoreMetrics(registry prometheus.Registerer, backend Backend) {
 		strings.TrimSuffix(etcdClusterVersion, ".0"))
 	addGauge("revstore_migration_phase", "Migration from etcd: 0 none, 1 loading, 2 following, 4 fencing, 3 completed.",
 		func() int64 { return int64(store.GetMigration().Phase) })
+	addGauge("etcd_debugging_auth_revision", "The revision of the users and roles.",
+		func() int64 { return int64(store.GetAccess().GetMessage().Revision) })
+	addGauge("revstore_auth_enabled", "1 if permissions are enforced.", func() int64 {
+		if store.GetAccess().IsEnabled() {
+			return 1
+		}
+		return 0
+	})
 	addGauge("revstore_alarms", "Active alarms of all members.",
 		func() int64 { return int64(len(store.GetAlarms())) })
 	addGauge("etcd_debugging_mvcc_watch_stream_total", "Open watch streams.",

@@ -156,6 +156,10 @@ func (s *leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 func (s *service) serveRenewals(stream pb.Lease_LeaseKeepAliveServer) error {
 	call := &renewalCall{service: s, stream: stream, ctx: stream.Context(), maxAttemptCount: 1, wake: make(chan struct{}, 1)}
 	call.guard = s.newAccessGuard(call.ctx, pb.Lease_LeaseKeepAlive_FullMethodName)
+	if !call.isShared() {
+		// The denial answers the first renewal, as in etcd. Before that, clientv3 would report only io.EOF.
+		_ = call.guard.confirmKeys(nil)
+	}
 	if s.hasFallbackRenewer(call.ctx) {
 		call.maxAttemptCount++
 		call.isRepetition = s.Proxy != nil && len(metadata.ValueFromIncomingContext(call.ctx, grpcserver.RepeatedRenewalKey)) > 0
@@ -219,14 +223,14 @@ func (c *renewalCall) startRenewal(request *pb.LeaseKeepAliveRequest) {
 	granted := c.identifyRenewal(request)
 	started.caller = granted.caller
 	switch {
+	case granted.err != nil && c.canDenyRenewals():
+		started.finishAttempt(newDeniedRenewal(request, granted.err), nil)
 	case c.isRepetition:
 		c.FallbackRenewer.RenewLease(started, request, started.finishAttempt)
 	case c.Proxy != nil:
 		c.Renewer.RenewLease(started, request, started.finishAttempt)
 	case !c.Backend.GetStatus().IsServing:
 		started.finishAttempt(nil, errNotServing)
-	case granted.err != nil:
-		started.finishAttempt(newDeniedRenewal(request, granted.err), nil)
 	case c.Backend.GetStore().IsMigrating():
 		c.etcdQueue.addRenewal(started, c.forwardRenewalBatch)
 	default:
@@ -239,7 +243,8 @@ func (c *renewalCall) startRenewal(request *pb.LeaseKeepAliveRequest) {
 func (c *renewalCall) proposeRenewals(renewals []*renewal) {
 	for _, r := range renewals {
 		command := mvcc.EncodeLeaseRenew(&pb.LeaseKeepAliveRequest{ID: r.request.ID})
-		c.Member.QueueProposal(r, c.Backend.GetStore().AddHeader(command, r.caller), func(result mvcc.Result, err error) {
+		command = c.Backend.GetStore().AddHeader(command, r.caller)
+		c.Member.QueueProposal(r, command, func(result mvcc.Result, err error) {
 			unpacked, err := unpackResult(result, err)
 			response, _ := unpacked.(*pb.LeaseKeepAliveResponse)
 			if auth.IsDenial(err) {

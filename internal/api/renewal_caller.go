@@ -25,6 +25,11 @@ func (c *renewalCall) isShared() bool {
 	return c.guard.stream.IsFromMember() || c.guard.stream.IsFromProxy()
 }
 
+// canDenyRenewals is false where the users and roles can be outdated, and the next server checks the caller.
+func (c *renewalCall) canDenyRenewals() bool {
+	return c.Backend.GetStatus().IsServing && (c.Proxy == nil || !c.isShared())
+}
+
 // identifyRenewal returns the caller of request, whose unknown fields it replaces by those for the next server.
 func (c *renewalCall) identifyRenewal(request *pb.LeaseKeepAliveRequest) grant {
 	var chain []auth.Credentials
@@ -40,7 +45,10 @@ func (c *renewalCall) identifyRenewal(request *pb.LeaseKeepAliveRequest) grant {
 	chain = c.guard.stream.AppendCredentials(chain)
 
 	var encoded []byte
-	if slices.ContainsFunc(chain, func(hop auth.Credentials) bool { return hop.Token != "" || hop.CertificateName != "" }) {
+	if slices.ContainsFunc(
+		chain,
+		func(hop auth.Credentials) bool { return hop.Token != "" || hop.CertificateName != "" },
+	) {
 		for _, credentials := range chain {
 			encoded = protofield.AppendBytes(encoded, renewalCallerField, []byte(credentials.Encode()))
 		}
@@ -61,7 +69,9 @@ func (c *renewalCall) identifyRenewal(request *pb.LeaseKeepAliveRequest) grant {
 func newDeniedRenewal(request *pb.LeaseKeepAliveRequest, denial error) *pb.LeaseKeepAliveResponse {
 	response, cause := &pb.LeaseKeepAliveResponse{ID: request.ID}, grpcstatus.Convert(denial)
 	encoded := protofield.AppendInteger(nil, renewalErrorCodeField, int64(cause.Code()))
-	response.ProtoReflect().SetUnknown(protofield.AppendBytes(encoded, renewalErrorMessageField, []byte(cause.Message())))
+	response.ProtoReflect().SetUnknown(
+		protofield.AppendBytes(encoded, renewalErrorMessageField, []byte(cause.Message())),
+	)
 	return response
 }
 

@@ -61,7 +61,13 @@ func TestTokenEndsWithItsPasswordUserOrAuthentication(t *testing.T) {
 		_, err = next.GetPermissions(caller)
 		require.ErrorIs(t, err, rpctypes.ErrGRPCInvalidAuthToken, changes)
 	}
-	_, err = applyChanges(t, state, &accesspb.Change{Action: accesspb.Change_DELETE_ROLE, Role: tenantName}).GetPermissions(caller)
+	_, err = applyChanges(
+		t,
+		state,
+		&accesspb.Change{Action: accesspb.Change_DELETE_ROLE, Role: tenantName},
+	).GetPermissions(
+		caller,
+	)
 	require.NoError(t, err)
 }
 
@@ -91,7 +97,9 @@ func TestProxyGetsNoPasswordHashAndNoKeyWhileDisabled(t *testing.T) {
 
 func TestCopyFromEtcdKeepsTokensOfUnchangedPasswords(t *testing.T) {
 	copyUser := func(state *auth.State, hash string) *auth.State {
-		return state.ReplaceWith(&accesspb.State{IsEnabled: true, Users: []*accesspb.User{{Name: tenantName, PasswordHash: []byte(hash)}}})
+		return state.ReplaceWith(
+			&accesspb.State{IsEnabled: true, Users: []*accesspb.User{{Name: tenantName, PasswordHash: []byte(hash)}}},
+		)
 	}
 	state := copyUser(auth.Initial, "first")
 	caller, _, err := state.VerifyToken(auth.IssueToken(state.FindUser("tenant"), time.Now()))
@@ -127,8 +135,13 @@ func TestRangeIsReadableOnlyIfEachOfItsKeysIs(t *testing.T) {
 		for range rapid.IntRange(0, 4).Draw(t, "permission count") {
 			key, rangeEnd := drawRange(t)
 			state = applyChanges(t, state, &accesspb.Change{
-				Action: accesspb.Change_GRANT_PERMISSION, Role: tenantName,
-				Permission: &accesspb.Permission{Type: int32(authpb.Permission_READ), Key: []byte(key), RangeEnd: []byte(rangeEnd)},
+				Action: accesspb.Change_GRANT_PERMISSION,
+				Role:   tenantName,
+				Permission: &accesspb.Permission{
+					Type:     int32(authpb.Permission_READ),
+					Key:      []byte(key),
+					RangeEnd: []byte(rangeEnd),
+				},
 			})
 			for _, probe := range probes {
 				isReadable[probe] = isReadable[probe] || containsKey(key, rangeEnd, probe)
@@ -149,7 +162,11 @@ func TestRangeIsReadableOnlyIfEachOfItsKeysIs(t *testing.T) {
 func TestCredentialsSurviveTheirEncoding(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		text := rapid.StringMatching(`([:;% é]|proxy)*`)
-		expected := auth.Credentials{Token: text.Draw(t, "token"), CertificateName: text.Draw(t, "name"), IsProxy: rapid.Bool().Draw(t, "proxy")}
+		expected := auth.Credentials{
+			Token:           text.Draw(t, "token"),
+			CertificateName: text.Draw(t, "name"),
+			IsProxy:         rapid.Bool().Draw(t, "proxy"),
+		}
 		require.Equal(t, expected, auth.DecodeCredentials(expected.Encode()))
 	})
 }

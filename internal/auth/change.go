@@ -242,7 +242,10 @@ func (e *editor) grantPermission() error {
 			edited.Permissions[index] = granted
 		}
 	}
-	slices.SortStableFunc(edited.Permissions, func(a, b *accesspb.Permission) int { return bytes.Compare(a.Key, b.Key) })
+	slices.SortStableFunc(
+		edited.Permissions,
+		func(a, b *accesspb.Permission) int { return bytes.Compare(a.Key, b.Key) },
+	)
 	return nil
 }
 

@@ -40,7 +40,11 @@ func readAccess(transaction *bbolt.Tx) (*accesspb.State, error) {
 		}
 	}
 	userErr := visitMessages(transaction.Bucket(userBucketName), func(stored *authpb.User) {
-		user := &accesspb.User{Name: stored.Name, PasswordHash: stored.Password, HasNoPassword: stored.Options.GetNoPassword()}
+		user := &accesspb.User{
+			Name:          stored.Name,
+			PasswordHash:  stored.Password,
+			HasNoPassword: stored.Options.GetNoPassword(),
+		}
 		for _, role := range stored.Roles {
 			user.Roles = append(user.Roles, []byte(role))
 		}
@@ -87,7 +91,9 @@ func writeAccess(transaction *bbolt.Tx, access *accesspb.State) error {
 	}
 	for _, user := range access.Users {
 		stored := &authpb.User{
-			Name: user.Name, Password: user.PasswordHash, Options: &authpb.UserAddOptions{NoPassword: user.HasNoPassword},
+			Name:     user.Name,
+			Password: user.PasswordHash,
+			Options:  &authpb.UserAddOptions{NoPassword: user.HasNoPassword},
 		}
 		for _, role := range user.Roles {
 			stored.Roles = append(stored.Roles, string(role))

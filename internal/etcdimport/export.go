@@ -27,8 +27,8 @@ const transactionBytes = 8 << 20
 // bucketNames lists all buckets of etcd. Its tools expect even the empty ones.
 var bucketNames = []string{"key", "meta", "lease", "alarm", "cluster", "members", "members_removed", "auth", "authUsers", "authRoles"}
 
-// Export writes the live keys of reader, leases with the given TTLs in seconds, and access as an etcd snapshot to the new
-// file at path. revision, which must exceed that of reader, becomes etcd's current and compacted revision.
+// Export writes the live keys of reader, leases with the given TTLs in seconds, and access as an etcd snapshot to the
+// new file at path. revision, which must exceed that of reader, becomes etcd's current and compacted revision.
 func Export(
 	ctx context.Context, path string, reader storage.Reader, leaseTTLs map[kv.LeaseID]int64, access *accesspb.State,
 	revision kv.Revision,

@@ -21,7 +21,8 @@ func (s *session) readAccessChange(ctx context.Context) ([][]byte, error) {
 	copied, err := pb.NewAuthClient(s.store).AuthStatus(ctx, &pb.AuthStatusRequest{})
 	// Before the first epoch, the store's own changes can have reached the same revision.
 	isComparable := s.getState().Epoch > 0 || expected.AuthRevision <= 1
-	if err != nil || isComparable && copied.Enabled == expected.Enabled && copied.AuthRevision == expected.AuthRevision {
+	if err != nil ||
+		isComparable && copied.Enabled == expected.Enabled && copied.AuthRevision == expected.AuthRevision {
 		return nil, err
 	}
 	file, err := vfs.CreateUnnamedFile(s.WorkDirectory)

@@ -41,8 +41,8 @@ var (
 func (s *session) copyWhile(ctx context.Context, run func(context.Context) error) error {
 	_, err := s.store.readHeader(ctx)
 	if err != nil {
-		return fmt.Errorf("a member cannot read from etcd; check its --etcd-cafile, --etcd-certfile and --etcd-keyfile, "+
-			"and that this certificate or its --etcd-user has the root role: %w", err)
+		return fmt.Errorf("a member cannot read from etcd; check its --etcd-cafile, --etcd-certfile and "+
+			"--etcd-keyfile, and that this certificate or its --etcd-user has the root role: %w", err)
 	}
 	err = s.copyCompaction(ctx) // A store that is out of space refuses all versions before this.
 	if err != nil {

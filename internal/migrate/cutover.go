@@ -30,7 +30,9 @@ func (s *session) cutOver(ctx context.Context) error {
 	if err == nil {
 		fencedRevision := s.getState().Revision
 		// The fence does not stop changes of users and roles.
-		err = runStages(ctx, s.copyLeases, s.copyAccess, func(ctx context.Context) error { return s.verifyFence(ctx, fencedRevision) })
+		err = runStages(ctx, s.copyLeases, s.copyAccess, func(ctx context.Context) error {
+			return s.verifyFence(ctx, fencedRevision)
+		})
 	}
 	if err == nil {
 		err = s.applyStep(ctx, &migrationpb.Step{Phase: migrationpb.Phase_PHASE_COMPLETED, Leases: s.overdueLeases})

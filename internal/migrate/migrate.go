@@ -109,8 +109,8 @@ func (m *Migrator) repeatAttempts(ctx context.Context, run func(*session) error)
 		err := m.runSession(ctx, run)
 		switch status.Code(err) {
 		case codes.Aborted: // The next session finds the cause in the state.
-		case codes.Unavailable, codes.DeadlineExceeded, codes.ResourceExhausted, codes.OutOfRange, codes.Canceled, codes.Internal,
-			codes.Unauthenticated:
+		case codes.Unavailable, codes.DeadlineExceeded, codes.ResourceExhausted, codes.OutOfRange, codes.Canceled,
+			codes.Internal, codes.Unauthenticated:
 			if ctx.Err() == nil {
 				m.ReportProgress("Retrying after an error: %v", err)
 			}
@@ -152,7 +152,7 @@ func (s *session) runEpoch(ctx context.Context, run func(*session) error) error 
 	}
 	var access [][]byte
 	if err == nil && !isAbort {
-		// From the first epoch on, the members forward calls with their own permissions, so they must check their clients.
+		// From the first epoch on, the members forward calls as root, so they must check their clients.
 		access, err = s.readAccessChange(ctx)
 	}
 	if err == nil {

@@ -27,7 +27,11 @@ func newAccessFixture(t *testing.T) *fixture {
 	f.grantLease(ownLeaseID, 60)
 	f.grantLease(otherLeaseID, 60)
 	f.write(newLeasedPut("a1", "", ownLeaseID), newLeasedPut("x1", "", ownLeaseID))
-	f.write(newLeasedPut("a2", "", otherLeaseID), newLeasedPut("other", "", otherLeaseID), newLeasedPut("x2", "", otherLeaseID))
+	f.write(
+		newLeasedPut("a2", "", otherLeaseID),
+		newLeasedPut("other", "", otherLeaseID),
+		newLeasedPut("x2", "", otherLeaseID),
+	)
 	newGrant := func(kind authpb.Permission_Type, key, rangeEnd string) *accesspb.Change {
 		permission := &accesspb.Permission{Type: int32(kind), Key: []byte(key), RangeEnd: []byte(rangeEnd)}
 		return &accesspb.Change{Action: accesspb.Change_GRANT_PERMISSION, Role: tenant, Permission: permission}
@@ -60,18 +64,20 @@ func TestApplyChecksEveryCommandOfClient(t *testing.T) {
 	}
 	comparison, err := mvcc.EncodeTxn(newCompareAndSwap("w", "value", 0))
 	require.NoError(t, err)
+	nested := wrapTxn(&pb.TxnRequest{Failure: []*pb.RequestOp{newGet("w", 0)}})
+	alarm := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE}
 	for name, command := range map[string][]byte{
 		"put":          encodeOperations(t, newPut("other", "")),
 		"lease of put": encodeOperations(t, newLeasedPut("a", "", otherLeaseID)),
 		"prev_kv":      encodeOperations(t, wrapPut(&pb.PutRequest{Key: []byte("w"), PrevKv: true})),
 		"deletion":     encodeOperations(t, newDelete("a", "y")),
 		"comparison":   comparison,
-		"nested range": encodeOperations(t, newPut("a", ""), wrapTxn(&pb.TxnRequest{Failure: []*pb.RequestOp{newGet("w", 0)}})),
+		"nested range": encodeOperations(t, newPut("a", ""), nested),
 		"renewal":      mvcc.EncodeLeaseRenew(&pb.LeaseKeepAliveRequest{ID: otherLeaseID}),
 		"revocation":   mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: otherLeaseID}),
 		"restore":      planRestore("other"),
 		"compaction":   mvcc.EncodeCompact(&pb.CompactionRequest{Revision: 2}),
-		"alarm":        mvcc.EncodeAlarm(&pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE}),
+		"alarm":        mvcc.EncodeAlarm(alarm),
 		"purge":        mvcc.EncodePurge(&historypb.PurgeRequest{Revision: 2}),
 		"migration":    mvcc.EncodeMigrationStep(&migrationpb.Step{}),
 		"change":       mvcc.EncodeAccessChange(&accesspb.Change{Action: accesspb.Change_DISABLE}),
@@ -95,7 +101,9 @@ func TestApplyChecksEveryCommandOfClient(t *testing.T) {
 func TestRevocationTakesEffectWithinItsBatch(t *testing.T) {
 	f := newAccessFixture(t)
 	put := f.AddHeader(encodeOperations(t, newPut("a", "")), tenantCaller)
-	deletion := mvcc.EncodeAccessChange(&accesspb.Change{Action: accesspb.Change_DELETE_ROLE, Role: []byte(tenantCaller.User)})
+	deletion := mvcc.EncodeAccessChange(
+		&accesspb.Change{Action: accesspb.Change_DELETE_ROLE, Role: []byte(tenantCaller.User)},
+	)
 	results := f.applyBatch(put, f.AddHeader(deletion, auth.Identity{User: auth.RootUser}), put)
 	require.NoError(t, results[0].Err)
 	require.ErrorIs(t, results[2].Err, rpctypes.ErrGRPCPermissionDenied)

@@ -179,7 +179,9 @@ func (a *applier) applyTxn() (any, error) {
 		err = a.refuseUnknownField(request.checkKnownFields())
 	}
 	if err == nil && a.access.IsEnabled() {
-		err = a.authorizeCaller(func(permissions *auth.Permissions) bool { return request.isAllowedFor(permissions, a.leases) })
+		err = a.authorizeCaller(func(permissions *auth.Permissions) bool {
+			return request.isAllowedFor(permissions, a.leases)
+		})
 	}
 	if err != nil {
 		return nil, err

@@ -90,7 +90,9 @@ func (a *applier) writeRestoreStep(plan *restorePlan, step *restoreStep) (err er
 func (a *applier) planRestoreCommand(payload []byte) (*restorePlan, error) {
 	command, err := a.decodeRestoreCommand(payload)
 	if err == nil {
-		err = a.authorizeCaller(func(permissions *auth.Permissions) bool { return permissions.CanRestore(command.request) })
+		err = a.authorizeCaller(func(permissions *auth.Permissions) bool {
+			return permissions.CanRestore(command.request)
+		})
 	}
 	if err != nil {
 		return nil, err

@@ -57,9 +57,12 @@ func newCurrentState() (state, []lease.Record) {
 	current.access = auth.NewState(&accesspb.State{
 		IsEnabled: true, Sequence: 35, Revision: 36,
 		Users: []*accesspb.User{{
-			Name: []byte{37}, PasswordHash: []byte{38}, HasNoPassword: true, Roles: [][]byte{{39}}, TokenKey: []byte{40}, KeySequence: 41,
+			Name: []byte{37}, PasswordHash: []byte{38}, HasNoPassword: true, Roles: [][]byte{{39}},
+			TokenKey: []byte{40}, KeySequence: 41,
 		}},
-		Roles: []*accesspb.Role{{Name: []byte{42}, Permissions: []*accesspb.Permission{{Type: 1, Key: []byte{43}, RangeEnd: []byte{44}}}}},
+		Roles: []*accesspb.Role{{
+			Name: []byte{42}, Permissions: []*accesspb.Permission{{Type: 1, Key: []byte{43}, RangeEnd: []byte{44}}},
+		}},
 	})
 	return current, leases
 }

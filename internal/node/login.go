@@ -45,9 +45,13 @@ func registerTokenFlags(flags *pflag.FlagSet, tuning *api.Tuning) {
 		}
 		return err
 	})
-	flags.Func("auth-token-ttl", "seconds for which an unused token stays valid (default 300)", func(value string) error {
-		seconds, err := strconv.ParseUint(strings.TrimSpace(value), 10, 64)
-		tuning.TokenTTL = time.Duration(min(seconds, math.MaxInt32)) * time.Second
-		return err
-	})
+	flags.Func(
+		"auth-token-ttl",
+		"seconds for which an unused token stays valid (default 300)",
+		func(value string) error {
+			seconds, err := strconv.ParseUint(strings.TrimSpace(value), 10, 64)
+			tuning.TokenTTL = time.Duration(min(seconds, math.MaxInt32)) * time.Second
+			return err
+		},
+	)
 }

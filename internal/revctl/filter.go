@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"k8s.io/apimachinery/pkg/labels"
 
 	"github.com/voskar-cloud/revstore/client"
@@ -54,7 +55,16 @@ func (a *app) resolveTarget(ctx context.Context, flags targetFlags, arguments []
 	}
 	if flags.writtenRevisions != "" {
 		selected.arguments = append(selected.arguments, "--written-in", flags.writtenRevisions)
-		err = a.addWrittenKeys(ctx, &selected.filter, flags.writtenRevisions)
+		err = a.addWrittenKeys(ctx, &selected.filter, client.SelectPrefix(""), flags.writtenRevisions)
+	}
+	if errors.Is(err, rpctypes.ErrPermissionDenied) { // A tenant's restore has written only to its target or API server.
+		ownKeys := client.SelectPrefix(a.store.Prefix)
+		if selected.isRawKey {
+			ownKeys = selected.Keys
+		} else if selected.Keys == client.SelectPrefix("") {
+			selected.Keys = ownKeys
+		}
+		err = a.addWrittenKeys(ctx, &selected.filter, ownKeys, flags.writtenRevisions)
 	}
 	return selected, err
 }
@@ -97,8 +107,8 @@ func (a *app) addExclusion(ctx context.Context, filter *kube.Filter, text string
 	return err
 }
 
-// addWrittenKeys limits filter to the keys that were written in revisions, which is FIRST-LAST ranges that commas separate.
-func (a *app) addWrittenKeys(ctx context.Context, filter *kube.Filter, revisions string) error {
+// addWrittenKeys limits filter to those of keys that were written in revisions, a list of FIRST-LAST ranges.
+func (a *app) addWrittenKeys(ctx context.Context, filter *kube.Filter, keys client.Keys, revisions string) error {
 	filter.OnlyKeys, filter.RestoreRevisions = map[string]bool{}, map[string]int64{}
 	for revisionRange := range strings.SplitSeq(revisions, ",") {
 		firstText, lastText, isRange := strings.Cut(revisionRange, "-")
@@ -111,7 +121,7 @@ func (a *app) addWrittenKeys(ctx context.Context, filter *kube.Filter, revisions
 			return err
 		}
 		options := client.ListOptions{MinRevision: min(first, last), MaxRevision: max(first, last)}
-		for version, err := range a.getHistoryClient().ListVersions(ctx, client.SelectPrefix(""), options) {
+		for version, err := range a.getHistoryClient().ListVersions(ctx, keys, options) {
 			if err != nil {
 				return err
 			}

@@ -34,11 +34,12 @@ func (a *app) completeLogin(login *upstream.Login, flagName string) error {
 // describeLoginError returns the remedy for a denial, or "".
 func describeLoginError(err error) string {
 	for text, remedy := range map[string]string{
-		"etcdserver: user name is empty":  "Authentication is enabled: pass --user, or --cert and --key whose common name is a user.",
+		"etcdserver: user name is empty": "Authentication is enabled: pass --user, " +
+			"or --cert and --key whose common name is a user.",
 		"etcdserver: user name not found": "The common name of --cert is no user: pass --user, or another certificate.",
 		": authentication failed, ":       "Check the name and the password in --user.",
-		"etcdserver: permission denied": "Reading history needs read permission, a restore needs read and write permission, " +
-			"and administration needs the role root.",
+		"etcdserver: permission denied": "Reading history needs read permission, " +
+			"a restore needs read and write permission, and administration needs the role root.",
 	} {
 		if err != nil && strings.Contains(err.Error(), text) {
 			return "\n" + remedy

@@ -46,8 +46,9 @@ func (a *app) newMigrateCommand() *cobra.Command {
 			Use: name + " --from ETCD", Short: summary, Args: cobra.NoArgs,
 			PreRunE: func(*cobra.Command, []string) error {
 				// The new cluster gets the users of etcd, so one login serves for both.
-				err := errors.Join(a.completeLogin(&source.login, "from-user"), a.completeLogin(&a.connection.login, "user"))
-				source.login, a.connection.login = cmp.Or(source.login, a.connection.login), cmp.Or(a.connection.login, source.login)
+				etcdLogin, storeLogin := &source.login, &a.connection.login
+				err := errors.Join(a.completeLogin(etcdLogin, "from-user"), a.completeLogin(storeLogin, "user"))
+				*etcdLogin, *storeLogin = cmp.Or(*etcdLogin, *storeLogin), cmp.Or(*storeLogin, *etcdLogin)
 				return err
 			},
 			RunE: a.runConnected(func(ctx context.Context, _ []string) error {
@@ -90,7 +91,8 @@ func (a *app) configureMigrator(ctx context.Context, migrator *migrate.Migrator,
 	}
 	etcd, _, err := source.dialEndpoints(ctx, endpoints)
 	if err != nil {
-		return fmt.Errorf("cannot connect to --from %s: %w%s", strings.Join(endpoints, ","), err, describeLoginError(err))
+		return fmt.Errorf("cannot connect to --from %s: %w%s",
+			strings.Join(endpoints, ","), err, describeLoginError(err))
 	}
 	_ = etcd.Close() // It fails only if it is closed already.
 	migrator.DialTimeout, migrator.RequestTimeout = a.connection.dialTimeout, a.connection.requestTimeout

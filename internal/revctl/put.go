@@ -58,7 +58,8 @@ func (a *app) newDeleteCommand() *cobra.Command {
 		}
 		ctx, cancel := a.client.LimitContext(ctx)
 		defer cancel()
-		response, err := a.client.Delete(status.RequestAudit(ctx), selected.Keys.Key, clientv3.WithRange(selected.Keys.RangeEnd))
+		ctx = status.RequestAudit(ctx)
+		response, err := a.client.Delete(ctx, selected.Keys.Key, clientv3.WithRange(selected.Keys.RangeEnd))
 		if err != nil {
 			return fmt.Errorf("delete %s: %w", selected, err)
 		}

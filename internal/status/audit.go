@@ -8,7 +8,8 @@ import (
 
 const requestsAuditKey = "revstore-audit"
 
-// RequestAudit marks an outgoing DeleteRange as an operator's, which gets an audit line while authentication is enabled.
+// RequestAudit marks an outgoing DeleteRange as an operator's, which gets an audit line while authentication is
+// enabled.
 func RequestAudit(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, requestsAuditKey, "true")
 }

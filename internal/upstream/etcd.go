@@ -156,7 +156,8 @@ func (e *Etcd) ForwardUnary(ctx context.Context, method string, request any, isI
 		return nil, err
 	}
 	var receiver peer.Peer
-	err = connection.Invoke(ctx, method, request, &response, grpc.MaxCallRecvMsgSize(maxResponseBytes), grpc.Peer(&receiver))
+	err = connection.Invoke(ctx, method, request, &response,
+		grpc.MaxCallRecvMsgSize(maxResponseBytes), grpc.Peer(&receiver))
 	e.Tokens.recordResult(ctx, err)
 	if !isIdempotent && receiver.Addr == nil && grpcstatus.Code(err) == codes.Unavailable {
 		return nil, status.ErrWriteNotSent

@@ -51,7 +51,8 @@ func passMetadata(ctx context.Context) context.Context {
 
 func (l *Link) newOutgoingContext(ctx context.Context) context.Context {
 	if l.marksCalls {
-		return metadata.AppendToOutgoingContext(passCaller(ctx), grpcserver.ForwardedKey, fmt.Sprint(admission.GetClient(ctx).ID))
+		clientID := fmt.Sprint(admission.GetClient(ctx).ID)
+		return metadata.AppendToOutgoingContext(passCaller(ctx), grpcserver.ForwardedKey, clientID)
 	}
 	return metadata.AppendToOutgoingContext(passCaller(ctx), grpcserver.SharedConnectionKey, "true")
 }

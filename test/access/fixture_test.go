@@ -78,7 +78,9 @@ func (f *fixture) addUsers() {
 	f.grantPrefix(readablePrefix, clientv3.PermissionType(clientv3.PermRead))
 	f.grantPrefix(writablePrefix, clientv3.PermissionType(clientv3.PermWrite))
 	for id, prefix := range map[int64]string{ownLease: ownPrefix, otherLease: otherPrefix} {
-		f.requireSuccess(pb.NewLeaseClient(f.root.ActiveConnection()).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: id, TTL: 3600}))
+		f.requireSuccess(
+			pb.NewLeaseClient(f.root.ActiveConnection()).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: id, TTL: 3600}),
+		)
 		f.requireSuccess(f.root.Put(ctx, prefix+"leased", "value", clientv3.WithLease(clientv3.LeaseID(id))))
 	}
 	// clientv3 resumes a watcher without events at the revision of its creation, whose event it then receives.

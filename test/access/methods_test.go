@@ -45,16 +45,30 @@ func (f *fixture) listDeniedCallers() map[string]deniedCaller {
 	forgedToken := strings.Repeat("A", 21) + rootToken[21:]
 	namedRoot := metadata.Pairs(grpcserver.CallerKey, auth.Credentials{CertificateName: "root"}.Encode())
 	callers := map[string]deniedCaller{
-		"token":        {tenant, "permission denied", true, true},
-		"naming root":  {caller: caller{f.ClientTLS, metadata.Join(tenant.metadata, namedRoot)}, denialPattern: "permission denied"},
-		"forged token": {caller: caller{f.ClientTLS, metadata.Pairs("token", forgedToken)}, denialPattern: "invalid auth token"},
+		"token": {tenant, "permission denied", true, true},
+		"naming root": {
+			caller:        caller{f.ClientTLS, metadata.Join(tenant.metadata, namedRoot)},
+			denialPattern: "permission denied",
+		},
+		"forged token": {
+			caller:        caller{f.ClientTLS, metadata.Pairs("token", forgedToken)},
+			denialPattern: "invalid auth token",
+		},
 	}
 	if f.Authority == nil {
 		callers["anonymous"] = deniedCaller{denialPattern: "user name is empty"}
-		callers["anonymous naming root"] = deniedCaller{caller: caller{metadata: namedRoot}, denialPattern: "permission denied"}
+		callers["anonymous naming root"] = deniedCaller{
+			caller:        caller{metadata: namedRoot},
+			denialPattern: "permission denied",
+		}
 	} else {
 		callers["certificate"] = deniedCaller{f.newCertificateCaller("tenant"), "permission denied", true, true}
-		callers["unknown certificate"] = deniedCaller{f.newCertificateCaller("nobody"), "permission denied|user name not found", true, false}
+		callers["unknown certificate"] = deniedCaller{
+			f.newCertificateCaller("nobody"),
+			"permission denied|user name not found",
+			true,
+			false,
+		}
 	}
 	return callers
 }
@@ -72,7 +86,16 @@ func (f *fixture) checkEveryMethod(url, refusalPattern string) {
 			for method, access := range api.ListMethodAccess() {
 				for _, request := range f.listDeniedRequests(method, access, from) {
 					if err := send(method, request); !errors.Is(err, errNoRoute) {
-						assert.Regexp(f.T, from.denialPattern+"|"+refusalPattern, fmt.Sprint(err), "%s %s over %s: %v", name, method, protocol, request)
+						assert.Regexp(
+							f.T,
+							from.denialPattern+"|"+refusalPattern,
+							fmt.Sprint(err),
+							"%s %s over %s: %v",
+							name,
+							method,
+							protocol,
+							request,
+						)
 					}
 				}
 			}
@@ -105,11 +128,24 @@ func (f *fixture) listDeniedRequests(method string, access api.Access, from deni
 func (f *fixture) checkAllowedRequests(send sender, refusalPattern string) {
 	requests := buildKeyRequests(f.T, allowedScope)
 	delete(requests, pb.Lease_LeaseLeases_FullMethodName) // It needs the keys of every lease.
-	require.NoError(f.T, send(lockpb.Election_Campaign_FullMethodName, &lockpb.CampaignRequest{Name: []byte(ownPrefix + "observed"), Lease: ownLease}))
+	require.NoError(
+		f.T,
+		send(
+			lockpb.Election_Campaign_FullMethodName,
+			&lockpb.CampaignRequest{Name: []byte(ownPrefix + "observed"), Lease: ownLease},
+		),
+	)
 	for _, method := range slices.Sorted(maps.Keys(requests)) {
 		for _, request := range requests[method] {
 			if err := send(method, request); err != nil && !errors.Is(err, errNoRoute) {
-				assert.Regexp(f.T, "lease not found|election: not leader|has been compacted|"+refusalPattern, err.Error(), "%s: %v", method, request)
+				assert.Regexp(
+					f.T,
+					"lease not found|election: not leader|has been compacted|"+refusalPattern,
+					err.Error(),
+					"%s: %v",
+					method,
+					request,
+				)
 			}
 		}
 	}
@@ -164,11 +200,24 @@ func TestEveryMethodDuringAndAfterMigration(t *testing.T) {
 			t.Parallel()
 			etcd := startEnabledFixture(t, localcluster.Config{Binary: clustertest.FindTool(t, "etcd"), TLS: usesTLS})
 			memberFlags := []string{"--etcd-user=root", "--etcd-password-file=" + etcd.writePasswordFile()}
-			flags := []string{"--from=" + etcd.GetEndpoints()[0], "--work-dir=" + t.TempDir(), "--from-user=root:" + password}
+			flags := []string{
+				"--from=" + etcd.GetEndpoints()[0],
+				"--work-dir=" + t.TempDir(),
+				"--from-user=root:" + password,
+			}
 			if usesTLS {
 				files := etcd.issueCertificate("root")
-				memberFlags = []string{"--etcd-cafile=" + files.CAFile, "--etcd-certfile=" + files.CertFile, "--etcd-keyfile=" + files.KeyFile}
-				flags = append(flags[:2], "--from-cacert="+files.CAFile, "--from-cert="+files.CertFile, "--from-key="+files.KeyFile)
+				memberFlags = []string{
+					"--etcd-cafile=" + files.CAFile,
+					"--etcd-certfile=" + files.CertFile,
+					"--etcd-keyfile=" + files.KeyFile,
+				}
+				flags = append(
+					flags[:2],
+					"--from-cacert="+files.CAFile,
+					"--from-cert="+files.CertFile,
+					"--from-key="+files.KeyFile,
+				)
 			}
 			f := startFixture(t, localcluster.Config{TLS: usesTLS, ExtraFlags: memberFlags})
 			url := f.GetEndpoints()[0]
@@ -176,12 +225,20 @@ func TestEveryMethodDuringAndAfterMigration(t *testing.T) {
 				files := f.issueCertificate("root")
 				flags = append(flags, "--cacert="+files.CAFile, "--cert="+files.CertFile, "--key="+files.KeyFile)
 			}
-			follower := exec.CommandContext(f.Context, clustertest.BuildProgram(t, "revctl"), append([]string{"migrate", "follow"}, flags...)...)
+			follower := exec.CommandContext(
+				f.Context,
+				clustertest.BuildProgram(t, "revctl"),
+				append([]string{"migrate", "follow"}, flags...)...)
 			follower.Stderr = t.Output()
 			require.NoError(t, follower.Start())
 			processtest.WaitUntilSucceeds(t, func() error {
 				f.root = f.newClient("root", url)
-				state, err := migrationpb.NewMigrationClient(f.root.ActiveConnection()).GetState(f.Context, &migrationpb.GetStateRequest{})
+				state, err := migrationpb.NewMigrationClient(
+					f.root.ActiveConnection(),
+				).GetState(
+					f.Context,
+					&migrationpb.GetStateRequest{},
+				)
 				if err == nil && state.Phase != migrationpb.Phase_PHASE_FOLLOWING {
 					err = fmt.Errorf("phase is %s", state.Phase)
 				}
@@ -226,7 +283,10 @@ func TestEveryMethodOnMemberThatForwardsCalls(t *testing.T) {
 			f.addUsers()
 			f.enableAuthentication()
 			// The others cannot reach the member at this address, so it never learns that authentication is enabled.
-			require.NoError(t, member.Start(fmt.Sprintf("--listen-peer-urls=%s://%s", scheme, processtest.ReserveAddress(t))))
+			require.NoError(
+				t,
+				member.Start(fmt.Sprintf("--listen-peer-urls=%s://%s", scheme, processtest.ReserveAddress(t))),
+			)
 			send := f.newGRPCSender(member.ClientURL, f.newTokenCaller("root"))
 			processtest.WaitUntilSucceeds(t, func() error {
 				return send(pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte(ownPrefix)})

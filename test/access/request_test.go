@@ -55,7 +55,8 @@ func wrapOperation(request proto.Message) []*pb.RequestOp {
 	}
 }
 
-// buildKeyRequests returns, for each method of KeyAccess and DeferredAccess, requests that each need one permission of s.
+// buildKeyRequests returns, for each method of KeyAccess and DeferredAccess, requests that each need one
+// permission of s.
 func buildKeyRequests(t *testing.T, s scope) map[string][]proto.Message {
 	readKey, writeKey, ownKey := []byte(s.readPrefix+"key"), []byte(s.writePrefix+"key"), []byte(ownPrefix+"key")
 	readStart, readEnd := []byte(s.readPrefix), []byte(clientv3.GetPrefixRangeEnd(s.readPrefix))
@@ -65,9 +66,16 @@ func buildKeyRequests(t *testing.T, s scope) map[string][]proto.Message {
 		&pb.RangeRequest{Key: readKey, Serializable: true, Revision: 2, CountOnly: true},
 	}
 	puts := []proto.Message{
-		&pb.PutRequest{Key: writeKey}, &pb.PutRequest{Key: readKey, PrevKv: true}, &pb.PutRequest{Key: ownKey, Lease: s.lease},
+		&pb.PutRequest{
+			Key: writeKey,
+		},
+		&pb.PutRequest{Key: readKey, PrevKv: true},
+		&pb.PutRequest{Key: ownKey, Lease: s.lease},
 	}
-	deletions := []proto.Message{&pb.DeleteRangeRequest{Key: writeKey}, &pb.DeleteRangeRequest{Key: readKey, PrevKv: true}}
+	deletions := []proto.Message{
+		&pb.DeleteRangeRequest{Key: writeKey},
+		&pb.DeleteRangeRequest{Key: readKey, PrevKv: true},
+	}
 
 	ownPut := wrapOperation(&pb.PutRequest{Key: ownKey})
 	txns := []proto.Message{&pb.TxnRequest{Compare: []*pb.Compare{{Key: readKey}}, Success: ownPut}}
@@ -93,7 +101,8 @@ func buildKeyRequests(t *testing.T, s scope) map[string][]proto.Message {
 	absentKeys := [][]byte{[]byte(s.readPrefix + "absent"), []byte(s.writePrefix + "absent")}
 	for _, key := range absentKeys {
 		writes := &historypb.RestoreWrites{
-			SourceRevision: 2, Writes: []*historypb.RestoreWrite{{Key: key, Action: &historypb.RestoreWrite_Delete{Delete: true}}},
+			SourceRevision: 2,
+			Writes:         []*historypb.RestoreWrite{{Key: key, Action: &historypb.RestoreWrite_Delete{Delete: true}}},
 		}
 		restoreWrites = append(restoreWrites, writes)
 		restores = append(restores,
@@ -103,8 +112,12 @@ func buildKeyRequests(t *testing.T, s scope) map[string][]proto.Message {
 	lockName, electionName := []byte(s.writePrefix+"lock"), []byte(s.readPrefix+"election")
 	leader := &lockpb.LeaderKey{Key: []byte(s.readPrefix + "election/1"), Lease: ownLease}
 	return map[string][]proto.Message{
-		pb.KV_Range_FullMethodName: ranges, pb.KV_RangeStream_FullMethodName: ranges, pb.KV_Put_FullMethodName: puts,
-		pb.KV_DeleteRange_FullMethodName: deletions, pb.KV_Txn_FullMethodName: txns, pb.Watch_Watch_FullMethodName: {watch},
+		pb.KV_Range_FullMethodName:       ranges,
+		pb.KV_RangeStream_FullMethodName: ranges,
+		pb.KV_Put_FullMethodName:         puts,
+		pb.KV_DeleteRange_FullMethodName: deletions,
+		pb.KV_Txn_FullMethodName:         txns,
+		pb.Watch_Watch_FullMethodName:    {watch},
 
 		// The revocation of a lease without keys would succeed, or report that the lease does not exist.
 		pb.Lease_LeaseRevoke_FullMethodName:     {&pb.LeaseRevokeRequest{ID: s.lease &^ ownLease}},
@@ -125,8 +138,10 @@ func buildKeyRequests(t *testing.T, s scope) map[string][]proto.Message {
 		historypb.History_RestoreStream_FullMethodName: restoreWrites,
 		historypb.History_WatchBatches_FullMethodName:  {&historypb.WatchBatchesRequest{WatchRequest: encodedWatch}},
 
-		deltapb.Delta_Subscribe_FullMethodName:   {&deltapb.SubscribeRequest{Selection: selection}},
-		deltapb.Delta_ReadEvents_FullMethodName:  {&deltapb.ReadEventsRequest{Selection: selection, MinRevision: 2, MaxRevision: 3}},
+		deltapb.Delta_Subscribe_FullMethodName: {&deltapb.SubscribeRequest{Selection: selection}},
+		deltapb.Delta_ReadEvents_FullMethodName: {
+			&deltapb.ReadEventsRequest{Selection: selection, MinRevision: 2, MaxRevision: 3},
+		},
 		deltapb.Delta_ExecuteTxns_FullMethodName: batches,
 	}
 }

@@ -60,7 +60,8 @@ func TestRevocationEndsOnlyAffectedWatchers(t *testing.T) {
 		ctx, connection := f.dialServer(url, f.newTokenCaller("tenant"))
 		subscription, err := deltapb.NewDeltaClient(connection).Subscribe(ctx)
 		require.NoError(t, err)
-		require.NoError(t, subscription.Send(buildKeyRequests(t, scope{readPrefix: readablePrefix})[deltapb.Delta_Subscribe_FullMethodName][0].(*deltapb.SubscribeRequest)))
+		requests := buildKeyRequests(t, scope{readPrefix: readablePrefix})
+		require.NoError(t, subscription.SendMsg(requests[deltapb.Delta_Subscribe_FullMethodName][0]))
 		f.requireSuccess(subscription.Recv())
 
 		f.revokePrefix(readablePrefix)
@@ -91,7 +92,10 @@ func TestIdleWatchEndsWithItsToken(t *testing.T) {
 		ctx, connection := f.dialServer(url, f.newTokenCaller("tenant"))
 		stream, err := pb.NewWatchClient(connection).Watch(ctx)
 		require.NoError(t, err)
-		require.NoError(t, stream.Send(buildKeyRequests(t, allowedScope)[pb.Watch_Watch_FullMethodName][0].(*pb.WatchRequest)))
+		require.NoError(
+			t,
+			stream.Send(buildKeyRequests(t, allowedScope)[pb.Watch_Watch_FullMethodName][0].(*pb.WatchRequest)),
+		)
 		f.requireSuccess(stream.Recv())
 		f.requireSuccess(f.root.UserChangePassword(f.Context, "tenant", password))
 		_, err = stream.Recv()
@@ -177,7 +181,11 @@ func TestDeniedRenewalLeavesOtherClientsOfProxyUnaffected(t *testing.T) {
 		for range 10 {
 			require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: otherLease}))
 		}
-		require.ErrorIs(t, send(pb.Lease_LeaseKeepAlive_FullMethodName, &pb.LeaseKeepAliveRequest{ID: otherLease}), rpctypes.ErrGRPCPermissionDenied)
+		require.ErrorIs(
+			t,
+			send(pb.Lease_LeaseKeepAlive_FullMethodName, &pb.LeaseKeepAliveRequest{ID: otherLease}),
+			rpctypes.ErrGRPCPermissionDenied,
+		)
 		for range 10 {
 			response, err := stream.Recv()
 			require.NoError(t, err)

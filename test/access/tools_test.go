@@ -25,6 +25,7 @@ func TestRevctlAuthenticatesAndIsAudited(t *testing.T) {
 		{"history", key},
 		{"undelete", key},
 		{"restore", key, "--revision=4"},
+		{"restore", key, "--written-in=8", "--revision=7"},
 		{"changes", ownPrefix, "--prefix"},
 		{"status"},
 		{"member", "list"},
@@ -34,7 +35,9 @@ func TestRevctlAuthenticatesAndIsAudited(t *testing.T) {
 		require.ErrorContains(t, err, "pass --user", arguments)
 	}
 	backupPath := filepath.Join(t.TempDir(), "backup")
-	for _, arguments := range [][]string{{"history", otherPrefix + "leased"}, {"snapshot", "save", backupPath}, {"purge", "--revision=3"}} {
+	for _, arguments := range [][]string{
+		{"history", otherPrefix + "leased"}, {"snapshot", "save", backupPath}, {"purge", "--revision=3"},
+	} {
 		_, err := f.runRevctl("tenant", arguments...)
 		require.ErrorContains(t, err, "permission denied", arguments)
 		f.requireSuccess(f.runRevctl("root", arguments...))
@@ -56,13 +59,27 @@ func TestRevctlAuthenticatesAndIsAudited(t *testing.T) {
 	} {
 		require.Regexp(t, pattern, string(log))
 	}
-	require.Empty(t, processtest.FindSecrets(t, filepath.Dir(f.Members[0].LogPath), map[string]string{"first": "first secret", "second": "second secret"}))
+	require.Empty(
+		t,
+		processtest.FindSecrets(
+			t,
+			filepath.Dir(f.Members[0].LogPath),
+			map[string]string{"first": "first secret", "second": "second secret"},
+		),
+	)
 }
 
 // startSeededCluster calls seed with each member's data directory, and then checks the users of addUsers.
 func startSeededCluster(t *testing.T, config localcluster.Config, seed func(member *localcluster.Member)) *fixture {
 	cluster := clustertest.NewCluster(t, config)
-	f := &fixture{Fixture: &processtest.Fixture{Cluster: cluster, T: t, Context: clustertest.NewContext(t), Members: cluster.GetMembers()}}
+	f := &fixture{
+		Fixture: &processtest.Fixture{
+			Cluster: cluster,
+			T:       t,
+			Context: clustertest.NewContext(t),
+			Members: cluster.GetMembers(),
+		},
+	}
 	for _, member := range f.Members {
 		seed(member)
 		require.NoError(t, member.Start())
@@ -78,9 +95,25 @@ func startSeededCluster(t *testing.T, config localcluster.Config, seed func(memb
 func TestImportBackupAndExportKeepUsersAndRoles(t *testing.T) {
 	t.Parallel()
 	directory, etcdConfig := t.TempDir(), localcluster.Config{Binary: clustertest.FindTool(t, "etcd")}
-	snapshotPath, backupPath, exportPath := filepath.Join(directory, "etcd.db"), filepath.Join(directory, "backup"), filepath.Join(directory, "export.db")
+	snapshotPath, backupPath, exportPath := filepath.Join(
+		directory,
+		"etcd.db",
+	), filepath.Join(
+		directory,
+		"backup",
+	), filepath.Join(
+		directory,
+		"export.db",
+	)
 	etcd := startEnabledFixture(t, etcdConfig)
-	etcd.runTool("etcdctl", "--endpoints="+etcd.GetEndpoints()[0], "--user=root:"+password, "snapshot", "save", snapshotPath)
+	etcd.runTool(
+		"etcdctl",
+		"--endpoints="+etcd.GetEndpoints()[0],
+		"--user=root:"+password,
+		"snapshot",
+		"save",
+		snapshotPath,
+	)
 
 	imported := startSeededCluster(t, localcluster.Config{MemberCount: 3}, func(member *localcluster.Member) {
 		etcd.requireSuccess(etcd.RunRevctl("import", snapshotPath, "--data-dir="+member.DataDirectory))
@@ -92,7 +125,16 @@ func TestImportBackupAndExportKeepUsersAndRoles(t *testing.T) {
 	imported.requireSuccess(imported.runRevctl("root", "snapshot", "save", backupPath))
 
 	restored := startSeededCluster(t, localcluster.Config{}, func(member *localcluster.Member) {
-		etcd.requireSuccess(etcd.RunRevctl("snapshot", "restore", backupPath, "--voters=1", "--at="+rewindTime, "--data-dir="+member.DataDirectory))
+		etcd.requireSuccess(
+			etcd.RunRevctl(
+				"snapshot",
+				"restore",
+				backupPath,
+				"--voters=1",
+				"--at="+rewindTime,
+				"--data-dir="+member.DataDirectory,
+			),
+		)
 	})
 	require.NoError(t, restored.Members[0].Restart())
 	require.NoError(t, restored.WaitUntilReady(restored.Context))
@@ -100,8 +142,16 @@ func TestImportBackupAndExportKeepUsersAndRoles(t *testing.T) {
 	restored.requireSuccess(restored.runRevctl("root", "export", exportPath))
 
 	startSeededCluster(t, etcdConfig, func(member *localcluster.Member) {
-		etcd.runTool("etcdutl", "snapshot", "restore", exportPath, "--data-dir="+member.DataDirectory, "--name="+member.Name,
-			"--initial-cluster="+member.Name+"="+member.PeerURL, "--initial-advertise-peer-urls="+member.PeerURL)
+		etcd.runTool(
+			"etcdutl",
+			"snapshot",
+			"restore",
+			exportPath,
+			"--data-dir="+member.DataDirectory,
+			"--name="+member.Name,
+			"--initial-cluster="+member.Name+"="+member.PeerURL,
+			"--initial-advertise-peer-urls="+member.PeerURL,
+		)
 	})
 }
 
@@ -113,7 +163,8 @@ func TestRecoveryWithoutMajorityNeedsRoot(t *testing.T) {
 	f.ApplyToEach((*localcluster.Member).Kill, f.Members[1:]...)
 	require.NoError(t, survivor.Restart())
 	run := func(user string, arguments ...string) (string, error) {
-		return f.RunRevctl(append(arguments, "--yes", "--endpoints="+survivor.ClientURL, "--user="+user+":"+password)...)
+		return f.RunRevctl(
+			append(arguments, "--yes", "--endpoints="+survivor.ClientURL, "--user="+user+":"+password)...)
 	}
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	save := []string{"snapshot", "save", backupPath, "--without-quorum"}
@@ -129,6 +180,8 @@ func TestRecoveryWithoutMajorityNeedsRoot(t *testing.T) {
 	output, _ := run("tenant", "status") // Its exit code reports the missing majority.
 	require.Contains(t, output, survivor.Name)
 	startSeededCluster(t, localcluster.Config{}, func(member *localcluster.Member) {
-		f.requireSuccess(f.RunRevctl("snapshot", "restore", backupPath, "--voters=1", "--data-dir="+member.DataDirectory))
+		f.requireSuccess(
+			f.RunRevctl("snapshot", "restore", backupPath, "--voters=1", "--data-dir="+member.DataDirectory),
+		)
 	})
 }

@@ -1,6 +1,7 @@
 package differential
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -12,11 +13,14 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/voskar-cloud/revstore/internal/api/lockpb"
 	"github.com/voskar-cloud/revstore/internal/auth"
+	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -44,7 +48,12 @@ func (s *server) invokeMethod(method protoreflect.MethodDescriptor, request prot
 		return nil, err
 	}
 	output := outputType.New().Interface().(response)
-	return output, s.connection.Invoke(s.ctx, fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name()), request, output)
+	return output, s.connection.Invoke(
+		s.ctx,
+		fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name()),
+		request,
+		output,
+	)
 }
 
 // authComparison keeps the last token that each server has issued to each user.
@@ -94,13 +103,21 @@ func (c *authComparison) drawName(names []string) string {
 func (c *authComparison) drawPermission() *authpb.Permission {
 	ranges := [][2]string{{"a", "c"}, {"b", "d"}, {"c", "\x00"}, {"d", ""}, {"\x00", "a"}, {"e", "a"}, {"", ""}}
 	keys := ranges[c.IntN(len(ranges))]
-	return &authpb.Permission{PermType: authpb.Permission_Type(min(c.IntN(6), 2)), Key: []byte(keys[0]), RangeEnd: []byte(keys[1])}
+	return &authpb.Permission{
+		PermType: authpb.Permission_Type(min(c.IntN(6), 2)),
+		Key:      []byte(keys[0]),
+		RangeEnd: []byte(keys[1]),
+	}
 }
 
 func (c *authComparison) drawAuthRequest() proto.Message {
 	user, role, permission := c.drawName(userNames), c.drawName(roleNames), c.drawPermission()
 	growingRequests := []proto.Message{
-		&pb.AuthUserAddRequest{Name: user, Password: userPassword, Options: &authpb.UserAddOptions{NoPassword: user == "passwordless"}},
+		&pb.AuthUserAddRequest{
+			Name:     user,
+			Password: userPassword,
+			Options:  &authpb.UserAddOptions{NoPassword: user == "passwordless"},
+		},
 		&pb.AuthRoleAddRequest{Name: role},
 		&pb.AuthUserGrantRoleRequest{User: user, Role: c.drawName(roleNames[1:])},
 		&pb.AuthRoleGrantPermissionRequest{Name: role, Perm: permission},
@@ -116,7 +133,7 @@ func (c *authComparison) drawAuthRequest() proto.Message {
 		&pb.AuthRoleDeleteRequest{Role: role},
 		&pb.AuthRoleRevokePermissionRequest{Role: role, Key: permission.Key, RangeEnd: permission.RangeEnd},
 		&pb.AuthRoleGrantPermissionRequest{Name: role},
-		&pb.AuthUserGetRequest{Name: user},
+		&pb.AuthUserGetRequest{Name: cmp.Or(user, "absent")}, // etcd takes "" for the anonymous caller's own name.
 		&pb.AuthRoleGetRequest{Role: role},
 		&pb.AuthUserListRequest{},
 		&pb.AuthRoleListRequest{},
@@ -138,7 +155,9 @@ func (c *authComparison) drawValidRequest() proto.Message {
 			request, txn.Success = put, []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}}
 		case 1:
 			deletion := c.drawDelete()
-			request, txn.Success = deletion, []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: deletion}}}
+			request, txn.Success = deletion, []*pb.RequestOp{
+				{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: deletion}},
+			}
 		case 2:
 			read := c.drawRange()
 			request, txn.Success = read, []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: read}}}
@@ -148,10 +167,28 @@ func (c *authComparison) drawValidRequest() proto.Message {
 		default:
 			return c.drawLeaseRequest()
 		}
-		if _, err := mvcc.EncodeTxn(txn); err == nil && len(txn.Compare)+len(txn.Success)+len(txn.Failure) > 0 {
+		isEmpty := len(txn.Compare)+len(txn.Success)+len(txn.Failure) == 0
+		if _, err := mvcc.EncodeTxn(txn); err == nil && !isEmpty && !hasInvertedRange(txn) {
 			return request
 		}
 	}
+}
+
+// hasInvertedRange selects a request for which etcd's check depends on the shape of its tree of permissions.
+func hasInvertedRange(request proto.Message) (isInverted bool) {
+	_ = protorange.Range(request.ProtoReflect(), func(path protopath.Values) error {
+		message, _ := path.Index(-1).Value.Interface().(protoreflect.Message)
+		if message == nil {
+			return nil
+		}
+		keys, hasRange := message.Interface().(interface {
+			GetKey() []byte
+			GetRangeEnd() []byte
+		})
+		isInverted = isInverted || hasRange && kv.ParseRange(keys.GetKey(), keys.GetRangeEnd()).IsEmpty()
+		return nil
+	})
+	return isInverted
 }
 
 func (c *authComparison) runAuthStep() {
@@ -241,7 +278,9 @@ func runDeniedCalls(t *testing.T, s *server, outcomes *transcript) {
 	*outcomes = append(*outcomes, fmt.Sprint(listErr, statusErr))
 	outcomes.addOutcome(s.Compact(s.ctx, &pb.CompactionRequest{Revision: 1}))
 	outcomes.addOutcome(s.readRangeStream(&pb.RangeRequest{Key: []byte("a")}))
-	outcomes.addOutcome(lockpb.NewLockClient(s.connection).Lock(s.ctx, &lockpb.LockRequest{Name: []byte("m"), Lease: 1}))
+	outcomes.addOutcome(
+		lockpb.NewLockClient(s.connection).Lock(s.ctx, &lockpb.LockRequest{Name: []byte("m"), Lease: 1}),
+	)
 	backup, err := s.Snapshot(s.ctx, &pb.SnapshotRequest{})
 	require.NoError(t, err)
 	outcomes.addOutcome(backup.Recv())

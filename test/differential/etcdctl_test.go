@@ -129,8 +129,9 @@ func checkAuthentication(t *testing.T, e etcdctl) {
 	require.Empty(t, e.runCommand("user list")+e.runCommand("role list"))
 	// The certificate of the cluster has the common name localhost.
 	for _, command := range []string{
-		"user add root:password", "user add localhost --no-password", "role add tenant", "user grant-role localhost tenant",
-		"role grant-permission tenant --prefix readwrite /tenant/", "user grant-role root root", "auth enable",
+		"user add root:password", "user add localhost --no-password", "role add tenant",
+		"user grant-role localhost tenant", "role grant-permission tenant --prefix readwrite /tenant/",
+		"user grant-role root root", "auth enable",
 	} {
 		e.runCommand(command)
 	}

@@ -48,7 +48,8 @@ func startServer(t *testing.T, config localcluster.Config, proxyCount int) *serv
 	endpoint := members[(leader.Index+1)%len(members)].ClientURL
 	for range proxyCount {
 		endpoint = clustertest.AddProxy(t, cluster, localcluster.ProxyConfig{
-			Endpoints: []string{endpoint}, ExtraFlags: []string{"--user=" + auth.ProxyRole, "--password-file=" + passwordPath},
+			Endpoints:  []string{endpoint},
+			ExtraFlags: []string{"--user=" + auth.ProxyRole, "--password-file=" + passwordPath},
 		}).ClientURL
 	}
 	address := strings.TrimPrefix(endpoint, "http://")
