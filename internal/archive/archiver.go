@@ -263,9 +263,7 @@ func (a *archiver) waitForTakeover(ctx context.Context) {
 }
 
 func (a *archiver) getPoint(ctx context.Context) (*archivepb.Point, error) {
-	ctx, cancel := context.WithTimeout(ctx, a.CallTimeout)
-	defer cancel()
-	point, err := a.Client.GetPoint(ctx, &archivepb.GetPointRequest{}, acceptAnySize)
+	point, err := callHedged(ctx, a.CallTimeout, a.Client.GetPoint, &archivepb.GetPointRequest{})
 	newest := a.status.Newest
 	switch {
 	case err != nil || newest == nil || point.ClusterId == newest.ClusterID:

@@ -8,13 +8,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/archivepb"
@@ -36,11 +34,8 @@ const (
 	maxUploadAttemptCount  = 3
 )
 
-var (
-	acceptAnySize = grpc.MaxCallRecvMsgSize(math.MaxInt32)
-	// encoder is shared. NewWriter fails only for invalid options.
-	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
-)
+// encoder is shared. NewWriter fails only for invalid options.
+var encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
 
 // uploadFile encrypts and stores content. After an error, the object of the result may exist.
 func (a *archiver) uploadFile(ctx context.Context, sequence int64, content []byte) (file File, err error) {
@@ -114,9 +109,7 @@ func (a *archiver) uploadChanges(
 func (a *archiver) readPage(
 	ctx context.Context, request *archivepb.ReadChangesRequest, clusterID uint64,
 ) (*archivepb.ReadChangesResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, a.CallTimeout)
-	defer cancel()
-	response, err := a.Client.ReadChanges(ctx, request, acceptAnySize)
+	response, err := callHedged(ctx, a.CallTimeout, a.Client.ReadChanges, request)
 	if err == nil && response.ClusterId != clusterID {
 		return nil, fmt.Errorf("the endpoints belong to two clusters, %x and %x", clusterID, response.ClusterId)
 	}
