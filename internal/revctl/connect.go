@@ -183,6 +183,9 @@ func (a *app) explainError(ctx context.Context, err error) string {
 		if window, err := a.getWindow(ctx); err == nil {
 			message += "\n" + window.String()
 		}
+		if errors.Is(err, rpctypes.ErrCompacted) && a.backup == nil {
+			message += "\nEarlier states are in backups (--from-backup), and in an archive (snapshot restore --archive --at)."
+		}
 	}
 	return message
 }

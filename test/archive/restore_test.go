@@ -105,6 +105,7 @@ func TestTimeOutsideWindowIsRestoredUnlessItIsInGap(t *testing.T) {
 	require.NoError(t, err)
 	_, stderr := f.runRevctl(0, "purge", "--all", "--yes", "--wait=0")
 	require.Contains(t, stderr, "does not reach backups or an archive")
+	f.requireRevctlError("snapshot restore --archive --at", "get", "/marker", "--at", firstTime)
 
 	killArchiver = f.startArchiver()
 	status := f.putAndWait("fourth")
