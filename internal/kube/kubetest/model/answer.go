@@ -5,6 +5,7 @@ import "slices"
 // answerChoices adds the true answers to request. It returns false if it has none that request lacks.
 func (r *Run) answerChoices(request *Request, choices []Choice) (hasAnswered bool) {
 	n, answered := r.cluster.deriveIntent(*request, nil), *request
+	var unanswerable *Choice
 	for _, choice := range choices {
 		ref, _ := ParseKey(choice.Key)
 		switch {
@@ -17,12 +18,17 @@ func (r *Run) answerChoices(request *Request, choices []Choice) (hasAnswered boo
 			if revision, isRequired := n.findIntendedRevision(ref, choice.Revisions); revision != 0 {
 				answered.Includes = append(answered.Includes, Candidate{choice.Key, revision})
 			} else if isRequired {
-				r.reportViolation(NoOmission, "choice without the intended version", "%s has the candidates %v", ref, choice.Revisions)
-				return false
+				// The answer to another choice can add the intended candidate.
+				unanswerable = &choice
 			} else {
 				answered.ExcludedKeys = append(answered.ExcludedKeys, choice.Key)
 			}
 		}
+	}
+	if unanswerable != nil && answered.String() == request.String() {
+		r.reportViolation(NoOmission, "choice without the intended version", "%s has the candidates %v",
+			unanswerable.Key, unanswerable.Revisions)
+		return false
 	}
 	if answered.RepeatWork && answered.KeepOutcome {
 		return false
@@ -42,7 +48,7 @@ func (n *intent) findIntendedRevision(ref Ref, revisions []int64) (intendedRevis
 		return 0, false
 	}
 	for _, e := range n.expectations {
-		if e.item.Ref != ref || !e.isRequired && !e.needsAnswer || n.isDeclined(e.item) {
+		if e.item.Ref != ref || !e.isRequired && !e.needsAnswer && e.item.key != n.request.Key || n.isDeclined(e.item) {
 			continue
 		}
 		isRequired = isRequired || n.mustRecreate(e)

@@ -62,7 +62,9 @@ func (c *Cluster) deriveIntent(request Request, recreated map[lineage]Object) *i
 	}
 	for _, item := range c.live {
 		if incarnations := c.byRef[item.Ref]; len(incarnations) > 1 && n.isSelected(item) {
-			n.addRemainingChildren(item, incarnations[len(incarnations)-2])
+			for _, earlier := range incarnations[:len(incarnations)-1] {
+				n.addRemainingChildren(item, earlier)
+			}
 		}
 	}
 	for _, item := range filterKind(c.live, StatefulSet) {
@@ -73,17 +75,13 @@ func (c *Cluster) deriveIntent(request Request, recreated map[lineage]Object) *i
 	return n
 }
 
-// findOriginal returns the first object with the name of item that reversed deleted. Later ones replaced it.
-func (n *intent) findOriginal(item *incarnation, reversed *cause) *incarnation {
+// findOriginal returns the first object with the name of item that its cascade deleted. Later ones replaced it.
+func (n *intent) findOriginal(item *incarnation) *incarnation {
 	for _, candidate := range n.byRef[item.Ref] {
 		if candidate == item {
 			break
 		}
-		// A user's object replaces nothing that was deleted directly, and no object replaces the victim of an unrelated
-		// finalizer.
-		truth := candidate.deletion
-		if slices.Contains(truth.causes, reversed) && (item.creator != ActorUser || !truth.isDirect()) &&
-			(truth.finalized == nil || item.wasOwnedBy(truth.finalized)) {
+		if item.isInCascadeOf(candidate) {
 			return candidate
 		}
 	}
@@ -111,6 +109,10 @@ func newExpectation(item *incarnation, reversed *cause, isRequired bool) expecta
 	result.alternatives = filterSlice(listBaseObjects(item), func(object Object) bool {
 		return !item.Kind.isData() || GetContent(object) == GetContent(result.intended)
 	})
+	if !item.Kind.isData() && item.getCreateRevision() > reversed.baseRevision {
+		// It has no value at the base revision.
+		result.alternatives = append(result.alternatives, item.getIntactObject(math.MaxInt64))
+	}
 	return result
 }
 
@@ -215,11 +217,12 @@ func (n *intent) addChildren(parent *incarnation, reversed *cause, isRequired bo
 	firstBaseRevision := min(reversed.baseRevision, slices.Min(parent.deletion.listBaseRevisions()))
 	for _, child := range parent.deletedChildren {
 		truth := child.deletion
-		switch original := n.findOriginal(child, reversed); {
+		switch original := n.findOriginal(child); {
 		case truth.revertsRevival:
 		case original.lineage != child.lineage:
-			if original != getLast(n.byLineage[original.lineage]) && !truth.isDirect() {
-				// An earlier restore has recreated the original, which therefore no longer competes for the name.
+			isRestored := original != getLast(n.byLineage[original.lineage])
+			if (isRestored || !child.hasSameRoots(original)) && !truth.isDirect() {
+				// The original no longer competes for the name, or another cascade includes only one of the two.
 				n.addExpectation(newExpectation(child, reversed, false))
 			}
 			n.addChildren(child, reversed, false)
@@ -230,8 +233,8 @@ func (n *intent) addChildren(parent *incarnation, reversed *cause, isRequired bo
 					n.hasFutureOwner(n.listOwners(child.getIntactObject(reversed.baseRevision)))
 			isReversed := !truth.isDirect() &&
 				(truth.finalized == nil || n.hasFutureOwner([]*incarnation{truth.finalized}))
-			// The child's own finalizer can have deleted its owner.
-			isReversed = isReversed && (parent.deletion.finalized == nil || truth.revision > parent.deletion.revision)
+			// The child's own finalizer can have deleted an ancestor.
+			isReversed = isReversed && !parent.isFinalizedAfter(truth.revision)
 			n.addExpectation(newExpectation(child, reversed, isRequired && isReversed && !isTransient && hasOwner))
 		case !truth.isDirect() && truth.revision > firstBaseRevision:
 			// Rule 3 also covers a child that a concurrent cascade reached first.
@@ -249,7 +252,7 @@ func (n *intent) isLeftToController(e *expectation) bool {
 	// The plan may also recreate the controller whose reference the garbage collector had removed.
 	hadController = hadController ||
 		slices.ContainsFunc(n.listExpectations(e.item.lineage), func(other *expectation) bool {
-			return hasController(other.intended)
+			return hasController(other.intended) || slices.ContainsFunc(other.alternatives, hasController)
 		})
 	return !e.item.Kind.isData() && !n.isInterruptedRun(e) &&
 		(hadController || hasController(e.intended) || hasController(e.item.getIntactObject(math.MaxInt64)))

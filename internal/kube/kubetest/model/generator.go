@@ -107,7 +107,8 @@ func (g *generator) submitCommand(command Command) {
 		command.Policy = metav1.DeletePropagationBackground
 	}
 	// The properties are not defined for cyclic ownership, which a StatefulSet can create by adopting a claim.
-	g.hasCycle = g.hasCycle || slices.ContainsFunc(g.cluster.live, g.cluster.isOwnAncestor)
+	g.hasCycle = g.hasCycle ||
+		slices.ContainsFunc(filterKind(g.cluster.incarnations, StatefulSet), g.cluster.isOwnAncestor)
 	if !g.hasCycle && (g.scenario != Reproducible || command.isReproducible()) {
 		g.Execute(command)
 	}
@@ -249,7 +250,11 @@ func (g *generator) deleteObject() {
 	case percentile < 10:
 		target = g.pickLive(nil, Namespace, Definition)
 	case percentile < 16 && len(filterKind(g.cluster.live, Pod)) > 0:
-		target, verb = g.pickLive(nil, Namespace), VerbDeleteAll
+		target, verb = g.pickLive(func(namespace *incarnation) bool {
+			return !slices.ContainsFunc(g.cluster.live, func(item *incarnation) bool {
+				return item.Namespace == namespace.Name && item.isIntact() && !g.isChangeable(item)
+			})
+		}, Namespace), VerbDeleteAll
 	case percentile < 30:
 		target = g.pickLive(func(item *incarnation) bool {
 			volume, isVolume := item.object.(*corev1.PersistentVolume)

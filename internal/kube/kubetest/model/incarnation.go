@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/apimachinery/pkg/util/sets"
 )
 
 // Actor is who made a write.
@@ -35,7 +36,8 @@ type deletion struct {
 	triggers []*incarnation
 	// finalized is the object whose finalizer made the deletion, if no parent had been deleted.
 	finalized *incarnation
-	// revertsRevival is true for the prune of an object that a restore had recreated after a direct deletion.
+	// revertsRevival is true for the prune of an object that a restore had recreated after a deletion without a deleted
+	// parent.
 	revertsRevival bool
 	// causes are those of triggers, or the deletion's own one.
 	causes []*cause
@@ -70,6 +72,10 @@ func (d *deletion) listParents() []*incarnation {
 func (d *deletion) listBaseRevisions() (revisions []int64) {
 	for _, cause := range d.causes {
 		revisions = append(revisions, cause.baseRevision)
+	}
+	if d.finalized != nil {
+		// By the rules, that deletion is a direct one, which only a choice reverses.
+		revisions = append(revisions, d.revision-1)
 	}
 	for _, parent := range d.listParents() {
 		if (!d.isDirect() || d.revertsRevival) && parent.deletion != nil && parent.deletion.revision < d.revision {
@@ -120,8 +126,68 @@ func (i *incarnation) isLive() bool { return i != nil && i.removalRevision == 0 
 // isIntact reports whether the object exists and is not terminating.
 func (i *incarnation) isIntact() bool { return i != nil && i.deletion == nil }
 
+func (i *incarnation) isDeletedAt(revision int64) bool {
+	return i != nil && !i.isIntact() && i.deletion.revision <= revision
+}
+
 func (i *incarnation) existsAt(revision int64) bool {
 	return i.getCreateRevision() <= revision && (i.isLive() || revision < i.removalRevision)
+}
+
+// isFinalizedAfter reports whether the cascade of i depends on a deletion that a finalizer made after revision.
+func (i *incarnation) isFinalizedAfter(revision int64) bool {
+	return i.deletion.finalized != nil && i.deletion.revision > revision ||
+		slices.ContainsFunc(i.deletion.triggers, func(trigger *incarnation) bool {
+			return trigger.isFinalizedAfter(revision)
+		})
+}
+
+// hasTriggerAt reports whether an object whose deletion caused that of i still existed at revision.
+func (i *incarnation) hasTriggerAt(revision int64) bool {
+	return slices.ContainsFunc(i.deletion.triggers, func(trigger *incarnation) bool {
+		return trigger.existsAt(revision) || trigger.hasTriggerAt(revision)
+	})
+}
+
+// listRootRevisions returns the revision of each request or prune with which the object's cascade began.
+func (i *incarnation) listRootRevisions() (revisions []int64) {
+	d := i.deletion
+	if d.actor == ActorRewind {
+		revisions = []int64{d.causes[0].baseRevision + 1}
+	} else if len(d.triggers) == 0 {
+		return []int64{d.revision}
+	}
+	triggers := filterSlice(slices.Concat(d.triggers, d.containers), func(parent *incarnation) bool {
+		return parent.isDeletedAt(d.revision)
+	})
+	if !slices.ContainsFunc(d.owners, func(owner *incarnation) bool { return !owner.isDeletedAt(d.revision) }) {
+		// The garbage collector would have deleted it if its Namespace or CRD had not.
+		triggers = slices.Concat(triggers, d.owners)
+	}
+	for _, trigger := range triggers {
+		if !slices.Contains(i.droppedOwners, trigger) {
+			revisions = append(revisions, trigger.listRootRevisions()...)
+		}
+	}
+	return revisions
+}
+
+// isInCascadeOf reports whether one request caused both deletions, other than through a finalizer of an object that is
+// no ancestor of i.
+func (i *incarnation) isInCascadeOf(other *incarnation) bool {
+	revisions := other.listRootRevisions()
+	return (other.deletion.finalized == nil || i.wasOwnedBy(other.deletion.finalized)) &&
+		(i.deletion.finalized == nil || i.wasOwnedBy(i.deletion.finalized)) &&
+		slices.ContainsFunc(i.listRootRevisions(), func(root int64) bool {
+			return slices.Contains(revisions, root)
+		})
+}
+
+// hasSameRoots reports whether both deletions have exactly the same requests as their origins.
+// The history does not show the origin of a finalizer's deletion of i.
+func (i *incarnation) hasSameRoots(other *incarnation) bool {
+	return i.deletion.finalized == nil &&
+		sets.New(i.listRootRevisions()...).Equal(sets.New(other.listRootRevisions()...))
 }
 
 // wasOwnedBy reports whether ancestor was a direct or indirect owner of the object at the deletions in between.

@@ -163,7 +163,7 @@ func (j *judgment) checkUpdate(live *incarnation, content string) {
 	case content == GetContent(live.object):
 	case intended == nil || j.isExcluded(live) || j.isChangedSinceRestore(live.Ref):
 		j.reportViolation(IntendedValues, "update outside the request", "%s gets %q", live, content)
-	case content != GetContent(intended):
+	case !j.isRestoredContent(live, content):
 		j.reportViolation(IntendedValues, "wrong content", "%s gets %q, expected %q", live, content, GetContent(intended))
 	}
 }
@@ -181,7 +181,7 @@ func (j *judgment) checkCreation(write decodedWrite) {
 			kind = "revival of an object that a flag omits"
 		} else if item.deletion.isDirect() {
 			kind = "revival of a directly deleted object"
-		} else if j.findOriginal(item, item.deletion.getLastCause()) != item {
+		} else if j.findOriginal(item) != item {
 			kind = "revival of a replacement"
 		}
 		j.reportViolation(NoRevival, kind, "%s", item)
@@ -235,7 +235,7 @@ func (j *judgment) checkOmissions() {
 			continue
 		}
 		if intended != nil && (item.Kind.isData() || !hasController(item.object) && !hasController(intended)) &&
-			GetContent(final) != GetContent(intended) {
+			!j.isRestoredContent(item, GetContent(final)) {
 			j.reportViolation(NoOmission, "omission of an update", "%s, expected %q", item, GetContent(intended))
 		}
 		if j.request.Prune && final != nil && slices.Contains(j.newer, item) && j.mustPrune(item) {
@@ -246,7 +246,11 @@ func (j *judgment) checkOmissions() {
 
 // mustPrune is false for an object with a controller, a Job's Pod, and what only the API server can delete or its owner.
 func (j *judgment) mustPrune(item *incarnation) bool {
-	return !hasController(item.object) && (item.Kind != Pod || getJobLineage(item) == "") &&
+	// The restore of a revision inside a cascade also covers the objects that it had deleted by then.
+	wasCascading := slices.ContainsFunc(j.byLineage[item.lineage], func(earlier *incarnation) bool {
+		return earlier.isDeletedAt(j.request.Revision) && earlier.hasTriggerAt(j.request.Revision)
+	})
+	return !wasCascading && !hasController(item.object) && (item.Kind != Pod || getJobLineage(item) == "") &&
 		!slices.ContainsFunc(j.live, func(other *incarnation) bool {
 			return needsAPIServerDeletion(other) && slices.Contains(j.listAncestors(other), item)
 		})
@@ -259,7 +263,8 @@ func (j *judgment) applyWrites() {
 		if write.object == nil {
 			item := j.findLive(write.Ref)
 			incarnations := j.byLineage[item.lineage]
-			revertsRevival := len(incarnations) > 1 && incarnations[len(incarnations)-2].deletion.isDirect()
+			earlier := getLast(incarnations[:len(incarnations)-1])
+			revertsRevival := earlier != nil && (earlier.deletion.isDirect() || earlier.deletion.finalized != nil)
 			j.recordDeletion(item, deletion{causes: []*cause{j.cause}, revertsRevival: revertsRevival})
 			j.removeObject(item)
 		} else {
@@ -300,7 +305,7 @@ func (j *judgment) checkReferences() {
 		for _, oldOwner := range j.listOwners(expectations[0].intended) {
 			owner := getLast(j.byLineage[oldOwner.lineage])
 			if j.isStable(owner) && !slices.Contains(owners, owner) && !isRolloutRecord(item) &&
-				!j.absentOwners[owner.uid] &&
+				(owner.Kind != Job || !j.hasOrphanedPods(owner)) &&
 				holdsForAll(func(e *expectation) bool {
 					return e.isAlways(func(object Object) bool { return hasOwner(object, owner.lineage) })
 				}) {
@@ -309,10 +314,11 @@ func (j *judgment) checkReferences() {
 		}
 		if len(owners) == 0 && holdsForAll(func(e *expectation) bool {
 			// An expired Job, a Pod and an owner that --prune omits do not keep their data from being recreated.
-			return e.needsOwner && !slices.ContainsFunc(e.item.deletion.owners, func(owner *incarnation) bool {
-				return owner.Kind == Job || owner.Kind == Pod ||
-					item.Kind.isData() && j.request.Prune && j.isNewer(owner)
-			})
+			return e.needsOwner && len(e.item.object.GetOwnerReferences()) > 0 &&
+				!slices.ContainsFunc(e.item.deletion.owners, func(owner *incarnation) bool {
+					return owner.Kind == Job || owner.Kind == Pod ||
+						item.Kind.isData() && j.request.Prune && (j.isNewer(owner) || j.request.isUndo())
+				})
 		}) && !j.hasFutureOwner(expectations[0].item.deletion.owners) {
 			j.reportViolation(NoRevival, "revival of a dependent of absent owners", "%s", item)
 		}
@@ -381,7 +387,8 @@ func (j *judgment) checkListing() {
 		for _, child := range earlier.deletedChildren {
 			if child.Kind.isData() && !slices.Contains(child.droppedOwners, earlier) &&
 				child == getLast(j.byRef[child.Ref]) && !child.existsAt(j.cause.baseRevision) &&
-				child.deletion.revision > j.request.Revision && !j.isDeclined(child) && !slices.Contains(j.plan.OmittedKeys, child.key) {
+				child.deletion.revision > j.request.Revision && !j.isDeclined(child) &&
+				(!j.request.Prune || !j.isNewer(child)) && !slices.Contains(j.plan.OmittedKeys, child.key) {
 				j.reportViolation(NoOmission, "deleted child is not listed", "%s of %s", child, item)
 			}
 		}

@@ -16,14 +16,17 @@ import (
 )
 
 var (
-	historyCount = flag.Uint64("model.histories", 1000, "the number of histories of each scenario")
+	historyCount = flag.Uint64("model.histories", 1000, "the number of histories of each scenario; -short runs a tenth")
 	exampleCount = flag.Int("model.examples", 1,
 		"the number of minimized histories to print for each kind of violation")
 	firstSeed = flag.Uint64("model.seed", 0, "the seed of the first history")
 )
 
 func TestPlannerSatisfiesProperties(t *testing.T) {
-	for _, scenario := range []model.Scenario{model.Ordinary, model.Sequential} {
+	if testing.Short() {
+		*historyCount /= 10
+	}
+	for _, scenario := range []model.Scenario{model.Ordinary, model.Sequential, model.Racing} {
 		t.Run(string(scenario), func(t *testing.T) { testScenario(t, scenario) })
 	}
 }

@@ -31,6 +31,9 @@ func (n *intent) hasObstacle() bool {
 		if item.Kind == StatefulSet && n.condemnsOrphans(item.Ref, e.intended) {
 			return true
 		}
+		if n.mayHaveFinalizedUnwritableData(item) {
+			return true
+		}
 		isNamed := item.key == n.request.Key
 		if lacksContainer || n.findLive(item.Ref) != nil || undoesBinding(e.intended, item.object) ||
 			item.Kind == Volume && n.hasLostStorage(e) || isNamed && !n.mustRecreate(e) {
@@ -41,6 +44,16 @@ func (n *intent) hasObstacle() bool {
 		return n.request.isUndo() && n.isSelected(item) && max(item.removalRevision, item.versions[len(item.versions)-1].revision) > n.request.LastWritten ||
 			item.isLive() && n.isObstacle(item)
 	})
+}
+
+// mayHaveFinalizedUnwritableData reports whether data whose Namespace is absent was deleted while the finalizer of item
+// was pending. The choice about it is then a conflict.
+func (n *intent) mayHaveFinalizedUnwritableData(item *incarnation) bool {
+	return hasFinalizer(item.object, CleanupFinalizer) &&
+		slices.ContainsFunc(n.incarnations, func(data *incarnation) bool {
+			return data.Kind.isData() && !n.hasIntactContainers(data.Ref) && data.isDeletedAt(item.removalRevision) &&
+				!data.isDeletedAt(item.deletion.revision)
+		})
 }
 
 // undoesBinding reports whether intended precedes the binding of a Pod or claim whose last version is last.

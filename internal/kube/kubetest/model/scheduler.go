@@ -56,7 +56,7 @@ func (c *Cluster) runControllers(maxWriteCount int) (isIdle bool) {
 			c.deleteEagerly(pickElement(c.random, c.live...), pickPolicy(c.random))
 		}
 		if !c.runPass(periods, lastRevision) && !c.runPass(nil, lastRevision) {
-			return true
+			return c.getRevision() < lastRevision
 		}
 	}
 	panic(fmt.Sprintf("the controllers are not idle after %d passes:\n%s", maxPassCount,

@@ -8,8 +8,14 @@ import (
 // addRemainingChildren permits the children of earlier, whose name live has. An interrupted restore can have left them,
 // and a Namespace or CRD that was created anew can take its old content.
 func (n *intent) addRemainingChildren(live, earlier *incarnation) {
-	if (earlier.lineage == live.lineage || live.Kind.isContainer()) && earlier.removalRevision > n.request.Revision {
+	incarnations := n.byLineage[live.lineage]
+	isPrevious := earlier == getLast(incarnations[:len(incarnations)-1])
+	if (isPrevious || live.Kind.isContainer() && earlier.lineage != live.lineage) &&
+		earlier.removalRevision > n.request.Revision {
 		n.addChildren(earlier, earlier.deletion.getLastCause(), false)
+		if earlier.Kind == StatefulSet {
+			n.addScaledClaims(&expectation{item: earlier, reversed: earlier.deletion.getLastCause()})
+		}
 	}
 }
 
@@ -40,8 +46,15 @@ func (n *intent) selectName(last *incarnation) (roots []expectation) {
 		if last.isLive() || last.removalRevision <= revision {
 			return nil
 		}
-		reversed := last.deletion.getLastCause()
-		return []expectation{newExpectation(n.findOriginal(last, reversed), reversed,
+		original := n.findOriginal(last)
+		if original != last && !last.hasSameRoots(original) {
+			// With overlapping cascades, last is a replacement in one of them and an original in another.
+			return []expectation{
+				newExpectation(original, original.deletion.getLastCause(), false),
+				newExpectation(last, last.deletion.getLastCause(), false),
+			}
+		}
+		return []expectation{newExpectation(original, original.deletion.getLastCause(),
 			last.deletion.revision > revision)}
 	}
 	if last.isLive() && n.isNewer(last) {
@@ -58,12 +71,18 @@ func (n *intent) selectName(last *incarnation) (roots []expectation) {
 	}
 	reversed := current.deletion.getLastCause()
 	root := expectation{item: current, reversed: reversed, intended: source.getIntactObject(revision), isRequired: true}
+	if !source.existsAt(revision) {
+		// Only the restore of the terminating Namespace or CRD itself must reverse the part that had been done.
+		root.isRequired = slices.ContainsFunc(source.deletion.containers, func(container *incarnation) bool {
+			return container.isDeletedAt(revision) && n.isSelected(container)
+		})
+	}
 	if slices.Min(source.deletion.listBaseRevisions()) < revision {
 		// The restored revision is inside a cascade, so the state before that cascade is as good.
 		root.alternatives = listBaseObjects(source)
-		if original := n.findOriginal(source, source.deletion.getLastCause()); original != source {
+		if original := n.findOriginal(source); original != source {
 			root.isRequired = false
-			roots = append(roots, newExpectation(original, source.deletion.getLastCause(), false))
+			roots = append(roots, newExpectation(original, original.deletion.getLastCause(), false))
 		}
 	}
 	return append(roots, root)
@@ -83,6 +102,18 @@ func (n *intent) findSource(ref Ref) *incarnation {
 					container.deletion.revision < item.deletion.revision
 			})
 	}))
+}
+
+// isRestoredContent reports whether content is right for the selected live object item. Unless it is data, that
+// includes its content before a deletion of its Namespace or CRD that was in progress at the restored revision.
+func (n *intent) isRestoredContent(item *incarnation, content string) bool {
+	source := n.findSource(item.Ref)
+	return content == GetContent(n.updates[item]) || !item.Kind.isData() &&
+		slices.ContainsFunc(item.containerRefs, func(ref Ref) bool {
+			container := n.findAt(ref, n.request.Revision)
+			return container.isDeletedAt(n.request.Revision) &&
+				content == GetContent(source.getIntactObject(container.deletion.revision))
+		})
 }
 
 func (n *intent) isNewer(item *incarnation) bool {

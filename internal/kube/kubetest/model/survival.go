@@ -45,10 +45,15 @@ func (j *judgment) checkSurvival() {
 	}
 }
 
-// isRoutineDeletion reports whether a controller has deleted item, or its owner, as a surplus Pod or a finished Job, or
-// whether the finalizer of an object that is none of its parents has. No plan can foresee those.
+// isRoutineDeletion reports whether item, or its owner, was deleted as a surplus Pod or a finished Job, or for a reason
+// that no plan can foresee: by an unrelated finalizer, or after an operator with a stale cache adopted it for a deleted
+// owner.
 func (j *judgment) isRoutineDeletion(item *incarnation) bool {
-	if item.deletion.finalized != nil {
+	isAdopted := slices.ContainsFunc(item.deletion.triggers, func(trigger *incarnation) bool {
+		return slices.Contains(item.deletion.owners, trigger) &&
+			!hasOwner(item.getIntactObject(j.cause.baseRevision+int64(len(j.writes))), trigger.lineage)
+	})
+	if item.deletion.finalized != nil || isAdopted {
 		return true
 	}
 	if item.deletion.isDirect() {

@@ -34,7 +34,11 @@ func (n *intent) isInterruptedRun(e *expectation) bool {
 // isFinishedWork reports whether e is for a Job that its TTL would delete again, or for an orphaned Pod of a Job.
 func (n *intent) isFinishedWork(e *expectation) bool {
 	if job, isJob := e.item.getIntactObject(e.reversed.baseRevision).(*batchv1.Job); isJob {
-		hasCompleted := findCondition(e.item.object, batchv1.JobComplete) != nil && !n.request.RepeatWork
+		successes := filterSlice(n.listWorkPods(e.item), func(pod *incarnation) bool {
+			return pod.result == podSucceeded
+		})
+		hasCompleted := findCondition(e.item.object, batchv1.JobComplete) != nil &&
+			(!n.request.RepeatWork || len(successes) >= int(*job.Spec.Completions))
 		keepsFailure := findOutcome(e.item.object) != nil &&
 			(n.request.KeepOutcome || n.countWork(e.item).maxFailed > *job.Spec.BackoffLimit)
 		return job.Spec.TTLSecondsAfterFinished != nil && (findOutcome(job) != nil || hasCompleted || keepsFailure)

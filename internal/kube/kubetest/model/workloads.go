@@ -1,12 +1,15 @@
 package model
 
-import appsv1 "k8s.io/api/apps/v1"
+import (
+	appsv1 "k8s.io/api/apps/v1"
+	batchv1 "k8s.io/api/batch/v1"
+)
 
-// addExpiredRun permits the newest Job of cronJob if its TTL has deleted it, since the choice about work covers that
-// too.
+// addExpiredRun permits the newest Job of cronJob if its TTL can have deleted it, since the choice about work covers
+// that too.
 func (n *intent) addExpiredRun(cronJob *incarnation) {
 	run := getLast(filterKind(cronJob.deletedChildren, Job))
-	if run != nil && run.deletion.isDirect() && run.deletion.actor == ActorController {
+	if run != nil && run.deletion.isDirect() && run.object.(*batchv1.Job).Spec.TTLSecondsAfterFinished != nil {
 		n.addExpectation(newExpectation(run, run.deletion.getLastCause(), false))
 	}
 }
