@@ -108,7 +108,9 @@ func testObjectsOwnedByCustomResource(o *operator) {
 	o.runScript("kubectl delete crd/databases.owners.example.com")
 	o.waitForOutput(uidsQuery, "")
 
-	o.runScript("revctl undelete crd/databases.owners.example.com --yes")
+	require.Contains(o.t, o.runScript("revctl undelete crd/databases.owners.example.com --yes"), "serve its CRD")
+	require.Regexp(o.t, `(?s)update .*acceptedNames.categories.*restore`,
+		o.runScript("revctl history crd/databases.owners.example.com --limit 2"))
 	require.Equal(o.t, trimUIDSuffixes(expectedUIDs), trimUIDSuffixes(o.runScript(uidsQuery)))
 }
 

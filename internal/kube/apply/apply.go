@@ -87,6 +87,9 @@ func (p *Plan) applySteps(ctx context.Context, isAtomic bool, reportProgress fun
 		if writtenCount < delayIndex {
 			batch = steps[writtenCount:delayIndex]
 		} else if writtenCount == delayIndex {
+			if err := p.waitForDefinitions(ctx, batch); err != nil {
+				return err
+			}
 			if err := p.waitForRolloutRecords(ctx, batch); err != nil {
 				return err
 			}

@@ -25,9 +25,48 @@ import (
 const (
 	barrierPollInterval = 100 * time.Millisecond
 	barrierTimeout      = 5 * time.Minute
+	// serverRenewalTimeout is twice the interval at which an API server renews its Lease.
+	serverRenewalTimeout = 20 * time.Second
 )
 
 var errBarrierTimeout = errors.New("the garbage collector has not deleted")
+
+// waitForDefinitions returns when an API server has seen each AwaitedDefinition of steps, or when none renews its
+// Lease: one that starts reads the CRDs before it answers for them. The InformerDelay that follows covers the other API
+// servers.
+func (p *Plan) waitForDefinitions(ctx context.Context, steps []*plan.Step) error {
+	isSeen, startTime := map[*plan.Step]bool{nil: true}, time.Now()
+	leaseRevision, renewalTime := int64(0), startTime
+	for _, step := range steps {
+		for definition := step.AwaitedDefinition; !isSeen[definition]; {
+			leases := kube.Ref{
+				Prefix:    definition.Ref.Prefix,
+				Path:      kube.PathLeases,
+				Namespace: metav1.NamespaceSystem,
+				Name:      "apiserver-",
+			}
+			found, err := p.store.ReadKeys(ctx, clientv3.OpGet(definition.Key),
+				clientv3.OpGet(leases.GetKey(), clientv3.WithLastRev()...))
+			if err != nil {
+				return err
+			}
+			if found[1].GetModRevision() != leaseRevision {
+				leaseRevision, renewalTime = found[1].GetModRevision(), time.Now()
+			}
+			isStopped := found[1] == nil || time.Since(renewalTime) > serverRenewalTimeout
+			if isStopped || !kinds.AwaitsNameCheck(p.store.NewEntry(ctx, found[0])) {
+				isSeen[definition] = true
+			} else if time.Since(startTime) > barrierTimeout {
+				return fmt.Errorf(
+					"no API server has seen %s within %s; repeat the command when kubectl can list its objects",
+					definition.Ref, barrierTimeout)
+			} else if err := waitForDuration(ctx, barrierPollInterval); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
 
 // waitForRolloutRecords returns when the controllers of the delayed workloads among steps have seen their rollout
 // records.

@@ -41,6 +41,7 @@ var (
 
 // RecreationEdits adapt the objects whose old status the control plane would act on.
 var RecreationEdits = map[string]func(*Evaluation, *plan.Step, *kube.Document){
+	kube.PathCRDs:          (*Evaluation).requestNameCheck,
 	kube.PathPods:          (*Evaluation).resetPod,
 	kube.PathCronJobs:      (*Evaluation).keepProgress,
 	kube.PathJobs:          (*Evaluation).resumeJob,

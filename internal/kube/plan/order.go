@@ -27,8 +27,11 @@ type Placement struct {
 	EvaluationIndex int
 	// Tree is common to the steps that must be written in one batch, because they refer to each other.
 	Tree *Step
-	// IsDelayed is true if Tree includes a step that NeedsDelay.
+	// IsDelayed is true if Tree includes a step that NeedsDelay or has an AwaitedDefinition.
 	IsDelayed bool
+	// AwaitedDefinition is the step that recreates the CRD of an owner. The garbage collector looks owners up through
+	// the API, and takes one for deleted while its type is not served.
+	AwaitedDefinition *Step
 	// IsDetached is true if the step can be in another batch than its owners, because their tree is too large for one.
 	IsDetached bool
 }
@@ -186,6 +189,7 @@ func assignTrees(steps []*Step) {
 		return step
 	}
 	parents := indexOwners(steps)
+	setAwaitedDefinitions(steps, parents)
 	addOwnedContainers(steps, parents)
 	for _, step := range steps {
 		if !step.Action.IsWrite() || step.PrecedesOwner {
@@ -203,12 +207,32 @@ func assignTrees(steps []*Step) {
 	}
 	isDelayed := map[*Step]bool{}
 	for _, step := range steps {
-		if step.Tree = findTree(step); step.NeedsDelay() {
+		if step.Tree = findTree(step); step.NeedsDelay() || step.AwaitedDefinition != nil {
 			isDelayed[step.Tree] = true
 		}
 	}
 	for _, step := range steps {
 		step.IsDelayed = isDelayed[step.Tree]
+	}
+}
+
+// setAwaitedDefinitions sets AwaitedDefinition in the recreated custom resources that a written object refers to.
+func setAwaitedDefinitions(steps []*Step, owners map[*Step][]*Step) {
+	definitions := map[string]*Step{}
+	for _, step := range steps {
+		if step.Ref.Path == kube.PathCRDs && step.Action == kube.ActionCreate {
+			definitions[step.Ref.Name] = step
+		}
+	}
+	for _, step := range steps {
+		for _, owner := range owners[step] {
+			if !step.Action.IsWrite() || owner.Action != kube.ActionCreate || owner.AwaitedDefinition != nil {
+				continue
+			}
+			if owner.AwaitedDefinition = definitions[owner.Ref.GetTypeName()]; owner.AwaitedDefinition != nil {
+				owner.AddDetail("written with its dependents once the API servers serve its CRD")
+			}
+		}
 	}
 }
 
