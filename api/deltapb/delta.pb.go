@@ -381,8 +381,8 @@ type SubscribeResponse struct {
 	ReadRevision int64 `protobuf:"varint,8,opt,name=read_revision,json=readRevision,proto3" json:"read_revision,omitempty"`
 	// If present, the response has no events, and skips every incomplete revision up to its own.
 	Omission *Omission `protobuf:"bytes,7,opt,name=omission,proto3" json:"omission,omitempty"`
-	// Only for a proxy: an encoded revstore.access.State, whenever the users and roles have changed. It is at least as new
-	// as the other fields.
+	// Only for a proxy: an encoded revstore.access.State, in the first response and whenever the users and roles have
+	// changed. It is at least as new as the other fields.
 	Access        []byte `protobuf:"bytes,15,opt,name=access,proto3" json:"access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -303,7 +303,7 @@ func (a *subscriptionAuthorizer) takeAccessChange() []byte {
 		return nil
 	}
 	a.sentAccess = a.checked.access
-	if a.sentAccess == auth.Initial || !a.guard.stream.IsFromProxy() {
+	if !a.guard.stream.IsFromProxy() {
 		return nil
 	}
 	return a.sentAccess.EncodeForProxy()

@@ -35,7 +35,7 @@ func (s *electionServer) Campaign(
 		_, err = s.replaceValue(ctx, candidate.LeaderKey, request.Value)
 	}
 	if err == nil {
-		_, err = s.waitUntilFirst(ctx, candidate.LeaderKey)
+		_, err = s.waitUntilFirst(ctx, candidate)
 	}
 	return &lockpb.CampaignResponse{Header: header, Leader: candidate.LeaderKey}, convertLockError(err)
 }

@@ -47,7 +47,7 @@ func (s *lockServer) Lock(ctx context.Context, request *lockpb.LockRequest) (*lo
 	if err != nil {
 		return nil, convertLockError(err)
 	}
-	header, err := s.waitUntilFirst(ctx, contender.LeaderKey)
+	header, err := s.waitUntilFirst(ctx, contender)
 	return &lockpb.LockResponse{Header: header, Key: contender.Key}, convertLockError(err)
 }
 
@@ -60,6 +60,8 @@ func (s *lockServer) Unlock(ctx context.Context, request *lockpb.UnlockRequest) 
 type contender struct {
 	*lockpb.LeaderKey
 	value []byte
+	// mayHoldLock is set if an earlier call has created the key, and may have reported success.
+	mayHoldLock bool
 }
 
 // addContender creates the key of leaseID with value, unless it exists.
@@ -73,10 +75,8 @@ func (s *lockServer) addContender(
 		}
 		leaseID = granted.ID
 	}
-	added := contender{
-		&lockpb.LeaderKey{Name: name, Key: fmt.Appendf(nil, "%s/%x", name, leaseID), Lease: leaseID},
-		value,
-	}
+	key := fmt.Appendf(nil, "%s/%x", name, leaseID)
+	added := contender{LeaderKey: &lockpb.LeaderKey{Name: name, Key: key, Lease: leaseID}, value: value}
 	request := newGuardedTxn(added.LeaderKey, newPutOp(added.LeaderKey, value))
 	// The second range makes the permission for all contenders a condition of the write.
 	permissionProbe := newContenderRange(name, pb.RangeRequest_NONE)
@@ -89,14 +89,15 @@ func (s *lockServer) addContender(
 	added.Rev = response.Header.Revision
 	if !response.Succeeded {
 		existing := response.Responses[0].GetResponseRange().Kvs[0]
-		added.Rev, added.value = existing.CreateRevision, existing.Value
+		added.Rev, added.value, added.mayHoldLock = existing.CreateRevision, existing.Value, true
 	}
 	return added, response.Header, nil
 }
 
-// waitUntilFirst returns once own holds the lock. If it fails, it removes own, which would otherwise block later
-// contenders for as long as its client renews the lease.
-func (s *lockServer) waitUntilFirst(ctx context.Context, own *lockpb.LeaderKey) (*pb.ResponseHeader, error) {
+// waitUntilFirst returns once waiter holds the lock. If it fails, it removes a key that does not hold the lock, which
+// would otherwise block later contenders for as long as its client renews the lease.
+func (s *lockServer) waitUntilFirst(ctx context.Context, waiter contender) (*pb.ResponseHeader, error) {
+	own := waiter.LeaderKey
 	newest := newContenderRange(own.Name, pb.RangeRequest_DESCEND)
 	newest.MaxCreateRevision, newest.KeysOnly = own.Rev-1, true
 	for {
@@ -109,14 +110,17 @@ func (s *lockServer) waitUntilFirst(ctx context.Context, own *lockpb.LeaderKey) 
 			if len(predecessors) == 0 {
 				return response.Header, nil
 			}
+			waiter.mayHoldLock = false
 			deletion := &pb.WatchCreateRequest{
 				Key: predecessors[0].Key, StartRevision: response.Header.Revision + 1,
 				Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT},
 			}
 			err = s.watchEvents(ctx, deletion, func(*pb.ResponseHeader, *mvccpb.Event) error { return errStopWatch })
 		}
-		if err != nil {
+		if err != nil && !waiter.mayHoldLock {
 			_, _ = s.removeContender(context.WithoutCancel(ctx), own) // After a failure, the key ends with its lease.
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

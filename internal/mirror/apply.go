@@ -44,7 +44,7 @@ func (c *Cache) ApplyResponse(response *PreparedResponse) error {
 	c.applyMutex.Lock()
 	defer c.applyMutex.Unlock()
 	c.endTime = nil
-	if err := c.adoptAccess(response.Access); err != nil {
+	if err := c.adoptAccess(response.Access, kv.Revision(response.Revision)); err != nil {
 		return err
 	}
 	if response.State != nil {

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/clock"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/membudget"
@@ -63,8 +64,9 @@ type Cache struct {
 	// revision is the published one. eventRevision is that of the last event, and above revision while that is unpublished.
 	revision, eventRevision kv.Revision
 	boundaries              mvcc.Boundaries
-	// accessSequence is the highest that adoptAccess has received.
+	// accessSequence is that of the last state that adoptAccess has adopted. pendingAccess is nil, or waits for that.
 	accessSequence uint64
+	pendingAccess  *auth.State
 	// isContiguous is false until the first response of a subscription that does not start after revision.
 	isContiguous bool
 	// endTime is the monotonic time at which the last subscription with a response ended, or nil while it lasts.

@@ -2,6 +2,9 @@ package access
 
 import (
 	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -208,4 +211,29 @@ func TestCacheOfGoClientAuthenticates(t *testing.T) {
 		found, _, err := cache.Get(ownPrefix + "key")
 		return err == nil && found != nil
 	}, clustertest.Timeout, 10*time.Millisecond)
+}
+
+func TestNoWriteIsAppliedAfterConcurrentRevocation(t *testing.T) {
+	t.Parallel()
+	f := startEnabledFixture(t, localcluster.Config{MemberCount: 3})
+	var writers sync.WaitGroup
+	var writeCount atomic.Int64
+	for index, url := range append(f.listPaths(), f.GetEndpoints()[1:]...) {
+		tenant := f.newClient("tenant", url)
+		for range 8 {
+			writers.Go(func() {
+				var err error
+				for ; err == nil; writeCount.Add(1) {
+					_, err = tenant.Put(f.Context, fmt.Sprint(ownPrefix, index), "value")
+				}
+			})
+		}
+	}
+	require.Eventually(t, func() bool { return writeCount.Load() > 500 }, clustertest.Timeout, time.Millisecond)
+	revocation, err := f.root.UserRevokeRole(f.Context, "tenant", "tenant")
+	require.NoError(t, err)
+	writers.Wait()
+	current, err := f.root.Get(f.Context, ownPrefix)
+	require.NoError(t, err)
+	require.Equal(t, revocation.Header.Revision, current.Header.Revision)
 }
