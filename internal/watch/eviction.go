@@ -37,7 +37,11 @@ func (h *Hub) evictRevisions(maxRevision kv.Revision, minReferenceCount int) {
 }
 
 func (h *Hub) evictOldestEvent() {
-	h.evictionQueue[0].feed.evictOldest()
+	feed := h.evictionQueue[0].feed
+	if feed.events[0].getRevision() > h.catchUpRevision {
+		h.catchUpRevision = 0
+	}
+	feed.evictOldest()
 	h.recentBytes -= h.evictionQueue[0].sizeBytes
 	h.evictionQueue[0] = feedReference{}
 	h.evictionQueue = h.evictionQueue[1:]
@@ -51,6 +55,10 @@ func (h *Hub) evictTakenEvents() {
 	}
 	h.newReferenceCount = 0
 	takenRevision := h.revision
+	if h.catchUpRevision != 0 {
+		// A lagging cursor returns to its feed only if that has kept the events since its last read from storage.
+		takenRevision = h.catchUpRevision
+	}
 	for stream := range h.streams {
 		for _, watcher := range stream.readyWatchers {
 			if !watcher.hasEnded() && !watcher.isLagging() {
@@ -59,4 +67,15 @@ func (h *Hub) evictTakenEvents() {
 		}
 	}
 	h.evictRevisions(takenRevision, retainedReferenceCount)
+}
+
+// recordStorageRead is catchUp.recordRead. It also keeps the next events for a cursor that needs more than one read.
+func (h *Hub) recordStorageRead(progress *catchUp, nextRevision kv.Revision) (isExempt bool) {
+	h.mutex.Lock()
+	revision := h.revision
+	if progress.hubRevision != 0 {
+		h.catchUpRevision = revision
+	}
+	h.mutex.Unlock()
+	return progress.recordRead(h.config.Admission, revision, nextRevision)
 }

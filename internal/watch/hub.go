@@ -74,6 +74,9 @@ type Hub struct {
 	watcherCount  int
 	// newReferenceCount elements were added to evictionQueue since evictTakenEvents last visited the streams.
 	newReferenceCount int
+	// catchUpRevision is the revision at the last read from storage that continued a catch-up. It is zero once a
+	// later event has been evicted.
+	catchUpRevision kv.Revision
 	// incompleteFeeds have omitted events in the revisions that are being applied. lastOmittedRevision is the revision
 	// of the last OmitEvent call since Publish, or zero.
 	incompleteFeeds     []*feed

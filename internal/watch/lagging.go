@@ -91,7 +91,7 @@ func (s *Stream) startReplay(read *storageRead) {
 	}
 	request := replayRequest{firstRevision: watcher.nextRevision, format: watcher.format}
 	created := replayer.joinReplay(watcher, request, takeResult)
-	isExempt := watcher.catchUp.recordRead(replayer.controller, s.hub.getRevision(), request.firstRevision)
+	isExempt := s.hub.recordStorageRead(&watcher.catchUp, request.firstRevision)
 	if created == nil {
 		return
 	}

@@ -57,7 +57,7 @@ func (s *Subscription) Poll(ctx context.Context) (page Page, err error) {
 		if s.omissions.isAccepted && s.omissions.partialBytes >= omissionTurns*hub.config.TurnBytes {
 			return s.omitRevisions(s.nextRevision), nil
 		}
-		isExempt := s.catchUp.recordRead(hub.config.Admission, page.Revision, s.nextRevision)
+		isExempt := hub.recordStorageRead(&s.catchUp, s.nextRevision)
 		if s.afterKey != nil {
 			// A new selection must apply from the next revision on, because its sync id can complete with this one.
 			page.Revision = s.nextRevision
