@@ -31,10 +31,10 @@ that opens the same 125 ms on its delta stream, also along a chain.
 ## Result
 
 kube-apiserver 1.34.3 lists Secrets 100 times, 20 ms apart, while another client creates ConfigMaps. Three members on one busy host, three
-alternating runs. Medians in ms, and the highest 90th percentile:
+runs each. The last column ran later than the others, which alternated. Medians in ms, and the highest 90th percentile:
 
 | Endpoints | etcd 3.7.4 | `c534272` | Each new revision | Read revisions |
 |---|---|---|---|---|
-| All members | 80.1, 80.1, 80.1; 81.6 | 80.1, 80.1, 80.1; 81.7 | 1.9, 1.8, 1.9; 2.4 | |
-| One proxy | | 80.1, 80.1, 80.1; 81.5 | 2.6, 2.1, 2.0; 3.4 | |
-| Two proxies, so that the read and the watch can use different ones | | 80.1, 80.2, 80.0; 81.1 | 3.9, 2.5, 2.2; 7.2 | |
+| All members | 80.1, 80.1, 80.1; 81.6 | 80.1, 80.1, 80.1; 81.7 | 1.9, 1.8, 1.9; 2.4 | 2.7, 2.1, 1.9; 6.0 |
+| One proxy | | 80.1, 80.1, 80.1; 81.5 | 2.6, 2.1, 2.0; 3.4 | 3.0, 2.2, 2.2; 5.4 |
+| Two proxies, so that the read and the watch can use different ones | | 80.1, 80.2, 80.0; 81.1 | 3.9, 2.5, 2.2; 7.2 | 2.9, 2.2, 2.2; 4.0 |
