@@ -66,9 +66,14 @@ func newDeltaMessage(version *kv.KeyValue) *deltapb.Event {
 	}
 }
 
+// mayShrink reports whether a delta or compression is worth trying for value.
+func mayShrink(value []byte) bool {
+	return len(value) >= minEncodedValueBytes && !delta.IsCiphertext(value)
+}
+
 // getValueDelta returns a delta that saves at least half of the event's value, or nil.
 func getValueDelta(event *kv.Event) []byte {
-	if event.Delta != nil || len(event.Previous.Value) == 0 || len(event.Current.Value) < minEncodedValueBytes {
+	if event.Delta != nil || len(event.Previous.Value) == 0 || !mayShrink(event.Current.Value) {
 		return event.Delta
 	}
 	encoder := deltaEncoders.Get().(*delta.Encoder)
@@ -83,7 +88,7 @@ func getValueDelta(event *kv.Event) []byte {
 // setCompressedValue leaves a value uncompressed that would not shrink.
 func setCompressedValue(message *deltapb.Event, value []byte) {
 	message.Value = value
-	if len(value) < minEncodedValueBytes {
+	if !mayShrink(value) {
 		return
 	}
 	compressed := getZstdEncoder().EncodeAll(value, nil)
