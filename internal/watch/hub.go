@@ -5,6 +5,7 @@ import (
 	"math"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/admission"
@@ -83,10 +84,11 @@ type Hub struct {
 	lastOmittedRevision kv.Revision
 	// measurements lists the reads that wait for each running measurement of a large revision.
 	measurements map[partsKey][]*storageRead
-	// readRevision is the highest argument of RecordReadRevision, and dueRevision the lower of that and revision. Its
-	// next rise wakes dueWaiters.
-	readRevision, dueRevision kv.Revision
-	dueWaiters                map[*Stream]struct{}
+	// readRevision is the highest argument of RecordReadRevision, and can be loaded without the mutex. dueRevision is
+	// the lower of that and revision. Its next rise wakes dueWaiters.
+	readRevision atomic.Int64
+	dueRevision  kv.Revision
+	dueWaiters   map[*Stream]struct{}
 
 	// wokenStreams is used only by Publish.
 	wokenStreams []*Stream

@@ -8,20 +8,24 @@ import (
 // RecordReadRevision takes a revision that a client has read on any server, and may expect its watchers to reach. It
 // reports whether that is above every earlier one.
 func (h *Hub) RecordReadRevision(revision kv.Revision) (hasRisen bool) {
+	if revision <= kv.Revision(h.readRevision.Load()) {
+		return false
+	}
 	h.mutex.Lock()
-	hasRisen, h.readRevision = revision > h.readRevision, max(h.readRevision, revision)
+	previous := h.readRevision.Load()
+	h.readRevision.Store(max(previous, int64(revision)))
 	woken := h.advanceDueRevision(nil)
 	h.mutex.Unlock()
 	for _, stream := range woken {
 		stream.signalEvents()
 	}
-	return hasRisen
+	return int64(revision) > previous
 }
 
 // advanceDueRevision updates h.dueRevision, and appends the streams that this wakes. The caller holds h.mutex.
 func (h *Hub) advanceDueRevision(woken []*Stream) []*Stream {
 	previous := h.dueRevision
-	h.dueRevision = min(h.revision, h.readRevision)
+	h.dueRevision = min(h.revision, kv.Revision(h.readRevision.Load()))
 	if h.dueRevision > previous {
 		for stream := range h.dueWaiters {
 			woken = append(woken, stream)
