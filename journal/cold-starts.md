@@ -10,23 +10,26 @@ over its processors (13 s over 8) and the one goroutine that writes to the socke
 
 | Option | Verdict |
 |---|---|
-| Read one chunk ahead | It hides only the writing. The copy of each chunk is still serial |
+| Read one chunk ahead | Built. It hides only the writing, and the copy of each chunk is still serial. Its first version took 5.7 s against 3.6 without it, because each chunk began with small batches on one goroutine |
 | **Read up to four chunks at once, between keys that the index predicts** | Chosen. The live counts of the tree give the key that follows a number of others, without reading a record |
 
 A chunk that is read ahead never waits and reports no error. If it lacks memory or a slot, turns out too large, or meets a hidden Secret, the handler
 discards it and reads the same keys in the ordinary way. So the order in which reads acquire resources still rules out a deadlock. All streams
 together hold at most a quarter of the share for small responses in such chunks.
 
+On an idle 32-core host, with a grpc-go client that does not decode, six calls each took 4.2 to 4.9 s before and 3.3 to 3.6 s after. The target of 2 s is missed.
+
 ## Warm-up
 
 A proxy on 4 processors spent 60 s of CPU time, 35 of them in encoding values against its dictionary. Its loading goroutine also copied an index leaf for
 each key, 4 KB of garbage, and the workers were idle meanwhile.
 
-| Change | CPU time of the proxy, one run each on a busy host |
-|---|--:|
-| Before | 60 s |
-| Whole leaves, and appending while the workers encode | 48 s |
-| And searching every second position of a literal | 40 and 43 s |
+| Change, one or two runs each on a busy host | CPU time of the proxy, s | Seconds on 4 processors |
+|---|--:|--:|
+| Before | 60 | 29 |
+| Whole leaves, and appending while the workers encode | 48 | |
+| And searching every second position of a literal | 40, 43 | 13.5, 13.9 |
+| And encoding the next chunk while the last is appended and written | 33, 37 | 12.3 |
 
 | Positions searched | Generated values: µs, bytes of 2,023 | Trace: µs, bytes of 1,618 |
 |---|---|---|
@@ -35,4 +38,19 @@ each key, 4 KB of garbage, and the workers were idle meanwhile.
 | Every fourth | 7.0, 544 | 4.7, 398 |
 | Every eighth | 6.5, 549 | 3.6, 433 |
 
-Only the load uses that stride. Members must keep writing equal files.
+A dictionary of 64 or 28 KB, whose tables fit a smaller cache, was no faster, and took 8 to 30% more bytes. Only the load uses that stride. Members must keep writing equal files.
+
+On the idle host, three alternating runs: 25.3, 21.0 and 20.1 s before, and 11.6, 9.6 and 9.7 s after. On 8 processors they take 9.5, 8.1 and 8.2 s. The target of 8 s is missed.
+Encoding is still 60% of the CPU time, which on 4 processors is a floor of 8 s.
+
+### Sending stored payloads
+
+The plan had been that the member sends its records' payloads with their dictionaries. A throwaway build that stored an equal number of bytes without encoding
+gives its bound for the proxy: 12 s of CPU time, and 7.2 s against 13.9 on the busy host. The network would also carry 1.3 GB instead of 4.3. It was not built:
+
+- A dictionary holds samples of any key. A proxy for Pods would store parts of Secrets, including deleted ones, and a user who may read one prefix would receive them.
+  Sending only the bytes that payloads refer to avoids that, but needs a dictionary that changes during the load, whereas the engine names it by its hash.
+- A member has a dictionary for each 512 MB of its log, and neighboring keys use different ones. Each of a proxy's copies would need all of them.
+- Only a key that has not been updated since its last full version has such a payload. In a running cluster most current versions are chains of deltas, which would have to be composed. Encrypted
+  values are stored raw, and are not encoded anyway.
+- A proxy would still need the present path for members of the last release.

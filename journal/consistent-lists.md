@@ -38,3 +38,5 @@ runs each. The last column ran later than the others, which alternated. Medians 
 | All members | 80.1, 80.1, 80.1; 81.6 | 80.1, 80.1, 80.1; 81.7 | 1.9, 1.8, 1.9; 2.4 | 2.7, 2.1, 1.9; 6.0 |
 | One proxy | | 80.1, 80.1, 80.1; 81.5 | 2.6, 2.1, 2.0; 3.4 | 3.0, 2.2, 2.2; 5.4 |
 | Two proxies, so that the read and the watch can use different ones | | 80.1, 80.2, 80.0; 81.1 | 3.9, 2.5, 2.2; 7.2 | 2.9, 2.2, 2.2; 4.0 |
+
+kube-apiserver 1.37 had 2.9 ms in one run on all members. A proxy of `c534272` on new members, and a new proxy on old members, work and have 80 ms.

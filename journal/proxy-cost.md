@@ -1,6 +1,6 @@
 # The cost of an event in a proxy
 
-Much of this code was [removed later](removed-speed-changes.md).
+The raw socket reads were [removed later](removed-speed-changes.md).
 
 ## Problem
 

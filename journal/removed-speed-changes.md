@@ -19,6 +19,6 @@ Commit `0675797` removed each change that no fix needed, and restored the publis
 | The shorter overload queue, and refusing the initial backlog | [overload-tail](overload-tail.md) |
 | The tuning of the generator | [load-generator](load-generator.md#a-fourth-profile) |
 
-The [scorecard](scorecard.md) was measured with them.
+The [scorecard](scorecard.md) was measured with them. LZ4 blocks, the detector, concurrent preparation, the eviction of taken events and the tolerance for a large catch-up have [returned](watch-path.md#the-returned-changes).
 
 Three changes looked like speed work and stayed, because they keep promises: a proxy's read-ahead of history, without which a resuming watcher never catches up; the limit on forwarded calls, which bounds memory; and [fairness between clients](client-fairness.md).
