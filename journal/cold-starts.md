@@ -11,13 +11,25 @@ over its processors (13 s over 8) and the one goroutine that writes to the socke
 | Option | Verdict |
 |---|---|
 | Read one chunk ahead | Built. It hides only the writing, and the copy of each chunk is still serial. Its first version took 5.7 s against 3.6 without it, because each chunk began with small batches on one goroutine |
-| **Read up to four chunks at once, between keys that the index predicts** | Chosen. The live counts of the tree give the key that follows a number of others, without reading a record |
+| **Read several chunks at once, between keys that the index predicts** | Chosen. The live counts of the tree give the key that follows a number of others, without reading a record |
 
 A chunk that is read ahead never waits and reports no error. If it lacks memory or a slot, turns out too large, or meets a hidden Secret, the handler
 discards it and reads the same keys in the ordinary way. So the order in which reads acquire resources still rules out a deadlock. All streams
 together hold at most a quarter of the share for small responses in such chunks.
 
-On an idle 32-core host, with a grpc-go client that does not decode, six calls each took 4.2 to 4.9 s before and 3.3 to 3.6 s after. The target of 2 s is missed.
+One member switched the number between calls, on a host with a load average of 38 to 48. The client discards the HTTP/2 frames.
+
+| Chunks read ahead | Seconds | The member's CPU time, s |
+|--:|---|---|
+| 0 | 4.3, 3.6, 3.9, 3.8 | 11.0–13.3 |
+| 1 | 3.9, 3.1, 4.1, 3.3 | 10.1–11.6 |
+| 2 | 2.3, 2.0, 2.4, 2.0 | 9.4–10.4 |
+| **3** | 2.1, 1.8, 1.9, 1.9 | 8.8–9.9 |
+| 4 | 2.0, 2.2, 2.9, 2.1 | 9.1–10.8 |
+
+Concurrent scans divide seven processors, so three get two each and four get one. That is at the target of 2 s and near the roofline. A grpc-go client is then the limit:
+on an idle host, without decoding and with four chunks, it took 3.3 to 3.6 s against 4.2 to 4.9 before. A stream now uses about five processors instead of three; the effect on
+the latency of writes was not measured.
 
 ## Warm-up
 

@@ -17,7 +17,7 @@ import (
 
 const (
 	// maxReadAheadCount chunks of one stream keep its connection busy. See journal/cold-starts.md.
-	maxReadAheadCount = 4
+	maxReadAheadCount = 3
 	// All chunks that are read ahead take at most this fraction of the share for small responses.
 	readAheadMemoryDivisor = 4
 	// readAheadRetryCount chunks are read in order after a failure, which bounds the work that is discarded.
