@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"syscall"
@@ -19,6 +20,8 @@ const (
 	// of segmentBytes; with loopback's segments of 64 KiB, TCP would wait for its persist timer.
 	receiveBufferBytes = 32 << 10
 	segmentBytes       = 8 << 10
+	// retransmissionTimeout is the minimum of Linux's TCP.
+	retransmissionTimeout = 200 * time.Millisecond
 )
 
 // Direction is one direction of a Link.
@@ -75,7 +78,11 @@ func (d *Direction) reserveTransmission(now time.Time, byteCount int) (admission
 		d.idleTime = now
 	}
 	d.idleTime = d.idleTime.Add(d.getTransmissionDuration(byteCount))
-	return d.idleTime.Add(-d.getTransmissionDuration(d.config.QueueBytes)), d.idleTime.Add(d.config.Delay)
+	arrivalTime = d.idleTime.Add(d.config.Delay)
+	if rand.Float64() < d.config.StallProbability {
+		arrivalTime = arrivalTime.Add(retransmissionTimeout)
+	}
+	return d.idleTime.Add(-d.getTransmissionDuration(d.config.QueueBytes)), arrivalTime
 }
 
 func (d *Direction) getTransmissionDuration(byteCount int) time.Duration {

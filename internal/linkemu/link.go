@@ -22,6 +22,8 @@ type Config struct {
 	Delay time.Duration
 	// QueueBytes bounds the bytes that wait for transmission.
 	QueueBytes int
+	// StallProbability is the probability that a chunk, and so all behind it, is delayed by a retransmission timeout.
+	StallProbability float64
 }
 
 // Link is the link between a set of clients and a set of servers. Its methods are safe for concurrent use.

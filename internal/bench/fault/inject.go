@@ -15,6 +15,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/bench/rpc"
 	"github.com/voskar-cloud/revstore/internal/bench/target"
+	"github.com/voskar-cloud/revstore/internal/linkemu"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 )
 
@@ -34,6 +35,8 @@ type round struct {
 	faultedProxies []proxy
 	duration       time.Duration
 	isVariant      bool // Selects between the two forms that some faults have.
+	// undo, if a fault sets it, runs before the members recover.
+	undo func()
 }
 
 type faultKind struct {
@@ -50,6 +53,9 @@ var faultKinds = []faultKind{
 	{"pause", false, func(r *round) error { return applyToAll(r.faulted, member.Pause) }},
 	{"partition", false, func(r *round) error { r.network.PartitionMembers(r.faulted, r.others); return nil }},
 	{"one-way-partition", false, (*round).partitionOneWay},
+	{"slow-cpu", false, (*round).throttleMinority},
+	{"slow-link", false, (*round).degradeMinority},
+	{"slow-and-kill", false, (*round).killBesideSlowMember},
 	{"wipe", true, func(r *round) error { return applyToAll(r.faulted, (*localcluster.Member).Wipe) }},
 	{"rollback", true, (*round).rollBackMinority},
 	{"rollback-in-quorum", true, (*round).rollBackInQuorum},
@@ -80,6 +86,33 @@ func (r *round) partitionOneWay() error {
 		r.network.BlockLinks(r.others, r.faulted)
 	}
 	return nil
+}
+
+// slowFaultDuration is added to a slow fault, so that the members react to it before it ends.
+const slowFaultDuration = 2 * time.Second
+
+func (r *round) throttleMinority() error {
+	runPercent := 50
+	if r.isVariant {
+		runPercent = 10
+	}
+	r.undo = localcluster.ThrottleMembers(runPercent, r.faulted...)
+	return rpc.Sleep(r.ctx, slowFaultDuration)
+}
+
+func (r *round) degradeMinority() error {
+	config := linkemu.Config{BitsPerSecond: 1e6}
+	if r.isVariant {
+		config = linkemu.Config{StallProbability: 0.05}
+	}
+	r.network.DegradeLinks(r.faulted, config)
+	return rpc.Sleep(r.ctx, slowFaultDuration)
+}
+
+// killBesideSlowMember kills a member while a slow one is being replaced, or is shedding its clients.
+func (r *round) killBesideSlowMember() error {
+	r.undo = localcluster.ThrottleMembers(20, r.members[0])
+	return errors.Join(rpc.Sleep(r.ctx, r.duration/2), r.members[1].Kill())
 }
 
 func copyDirectory(source, destination string) error {
@@ -204,7 +237,11 @@ func (i *injector) runRound(ctx context.Context, kind faultKind) (Injection, err
 		}
 	}
 	i.logger.Info("injecting", "fault", kind.name, "members", injection.Members, "faulted", injection.FaultedCount, "variant", r.isVariant, "duration", r.duration.Round(time.Millisecond))
-	if err := errors.Join(kind.inject(r), r.waitForDuration()); err != nil {
+	err = errors.Join(kind.inject(r), r.waitForDuration())
+	if r.undo != nil {
+		r.undo()
+	}
+	if err != nil {
 		return injection, err
 	}
 	healTime := time.Now()

@@ -26,6 +26,7 @@ func TestGuaranteesHoldUnderFaults(t *testing.T) {
 	for name, faultNames := range map[string][]string{
 		"processes":         {"kill", "kill-all", "stop", "pause"},
 		"network and disks": {"partition", "wipe", "rollback-in-quorum"},
+		"slow members":      {"slow-cpu", "slow-link"},
 		"proxies":           {"kill", "proxy-wipe", "proxy-pause", "proxy-partition"},
 	} {
 		subtests.Go(func() {

@@ -111,6 +111,14 @@ var Scenarios = []Script{
 		Name: "silent-leader", Description: "the leader is paused, and partitioned in each direction, at the capacity",
 		NeedsLocalCluster: true, PartitionsPeers: true, peakCapacityFactor: 1, run: (*runner).runSilentLeader,
 	},
+	newSlowScript("slow-leader", "the leader is throttled, or has narrow or stalling links", selectLeader),
+	newSlowScript("slow-follower", "one follower has the same faults", selectFollowers(1)),
+	newSlowScript("slow-followers", "two followers have the same faults", selectFollowers(2)),
+	newSlowScript("slow-cluster", "all members have the same faults", selectAllMembers),
+	{
+		Name: "distance", Description: "all members are 40 ms apart",
+		NeedsLocalCluster: true, PartitionsPeers: true, run: (*runner).runDistance,
+	},
 	{Name: "list", Description: "paged lists of all objects, at a current and a past revision", KeepsHistory: true, run: (*runner).runList},
 	{
 		Name: "history", Description: "history of a key, read at a time, and restore (revstore only)",

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/vishvananda/netlink"
 
+	"github.com/voskar-cloud/revstore/internal/linkemu"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 )
 
@@ -18,14 +19,18 @@ type PeerNetwork struct {
 	mutex     sync.Mutex
 	unblocked sync.Cond       // On mutex.
 	blocked   map[[2]int]bool // By member indexes: sender, receiver.
-	members   []*localcluster.Member
-	listeners []net.Listener
+	// conditions holds the links that have limits, with the same keys.
+	conditions map[[2]int]linkemu.Config
+	members    []*localcluster.Member
+	listeners  []net.Listener
 	// hasMembers is closed by setMembers, which the first connections precede.
 	hasMembers chan struct{}
 }
 
 func newPeerNetwork() *PeerNetwork {
-	n := &PeerNetwork{blocked: map[[2]int]bool{}, hasMembers: make(chan struct{})}
+	n := &PeerNetwork{
+		blocked: map[[2]int]bool{}, conditions: map[[2]int]linkemu.Config{}, hasMembers: make(chan struct{}),
+	}
 	n.unblocked.L = &n.mutex
 	return n
 }
@@ -64,30 +69,44 @@ func (n *PeerNetwork) forwardConnection(dialerConn net.Conn, listenerIndex int, 
 		return n.findOwner(dialerConn)
 	})
 	go getDialerIndex() // At the start of a partition, the lookup would delay the links that remain.
-	waitForward := func() { n.waitUntilConnected(func() [2]int { return [2]int{getDialerIndex(), listenerIndex} }) }
-	waitBackward := func() { n.waitUntilConnected(func() [2]int { return [2]int{listenerIndex, getDialerIndex()} }) }
+	getForwardLink := func() [2]int { return [2]int{getDialerIndex(), listenerIndex} }
+	getBackwardLink := func() [2]int { return [2]int{listenerIndex, getDialerIndex()} }
 	defer dialerConn.Close()
-	waitForward()
+	n.waitUntilConnected(getForwardLink)
 	listenerConn, err := net.Dial("tcp", address)
 	if err != nil {
-		waitBackward()
+		n.waitUntilConnected(getBackwardLink)
 		return
 	}
-	go copyBytes(dialerConn, listenerConn, waitBackward)
-	copyBytes(listenerConn, dialerConn, waitForward)
+	go n.copyBytes(dialerConn, listenerConn, getBackwardLink)
+	n.copyBytes(listenerConn, dialerConn, getForwardLink)
 }
 
-// copyBytes calls wait before it passes on any bytes, or the end of source.
-func copyBytes(destination, source net.Conn, wait func()) {
+// copyBytes passes on bytes, and the end of source, while their link is not blocked.
+func (n *PeerNetwork) copyBytes(connection, source net.Conn, getLink func() [2]int) {
+	destination := linkemu.NewWriter(connection, func() linkemu.Config { return n.getConditions(getLink) })
 	defer destination.Close()
 	buffer := make([]byte, 64<<10)
 	for {
 		byteCount, readError := source.Read(buffer)
-		wait()
+		n.waitUntilConnected(getLink)
 		if _, err := destination.Write(buffer[:byteCount]); err != nil || readError != nil {
 			return
 		}
 	}
+}
+
+func (n *PeerNetwork) getConditions(getLink func() [2]int) linkemu.Config {
+	n.mutex.Lock()
+	hasConditions := len(n.conditions) > 0
+	n.mutex.Unlock()
+	if !hasConditions {
+		return linkemu.Config{}
+	}
+	link := getLink()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.conditions[link]
 }
 
 func (n *PeerNetwork) waitUntilConnected(getLink func() [2]int) {
@@ -143,11 +162,24 @@ func (n *PeerNetwork) PartitionMembers(first, second []*localcluster.Member) {
 	n.BlockLinks(second, first)
 }
 
-// UnblockLinks heals all partitions.
+// DegradeLinks applies config to each direction of each peer connection of members, until UnblockLinks.
+func (n *PeerNetwork) DegradeLinks(members []*localcluster.Member, config linkemu.Config) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, member := range members {
+		for _, other := range n.members {
+			n.conditions[[2]int{member.Index, other.Index}] = config
+			n.conditions[[2]int{other.Index, member.Index}] = config
+		}
+	}
+}
+
+// UnblockLinks heals all partitions and degraded links.
 func (n *PeerNetwork) UnblockLinks() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	clear(n.blocked)
+	clear(n.conditions)
 	n.unblocked.Broadcast()
 }
 
