@@ -60,6 +60,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} needs attention. 'revctl status' names the problem."
+      - alert: RevstoreMemberSlow
+        expr: avg_over_time(revstore_member_slow[5m]) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than the other members. The cause is: {{ $labels.cause }}."
       - alert: RevstorePeerUnreachable
         expr: >-
           etcd_network_active_peers == 0

@@ -613,7 +613,9 @@ type ServerState struct {
 	// The argument of the last Compact, or zero. The etcd API hides Kubernetes Secrets below it.
 	CompactRevision int64 `protobuf:"varint,11,opt,name=compact_revision,json=compactRevision,proto3" json:"compact_revision,omitempty"`
 	// A random id of 8 bytes for each proxy between the client and the member. A proxy refuses a server that lists its own.
-	ProxyPath     []byte `protobuf:"bytes,13,opt,name=proxy_path,json=proxyPath,proto3" json:"proxy_path,omitempty"`
+	ProxyPath []byte `protobuf:"bytes,13,opt,name=proxy_path,json=proxyPath,proto3" json:"proxy_path,omitempty"`
+	// The server is a member that is much slower than others, to which its clients should move.
+	IsSlow        bool `protobuf:"varint,20,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -737,6 +739,13 @@ func (x *ServerState) GetProxyPath() []byte {
 		return x.ProxyPath
 	}
 	return nil
+}
+
+func (x *ServerState) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
+	}
+	return false
 }
 
 type ReadEventsRequest struct {
@@ -1163,7 +1172,7 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\fOmittedRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12%\n" +
-	"\x0efirst_revision\x18\x03 \x01(\x03R\rfirstRevision\"\xee\x03\n" +
+	"\x0efirst_revision\x18\x03 \x01(\x03R\rfirstRevision\"\x87\x04\n" +
 	"\vServerState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1b\n" +
@@ -1180,7 +1189,8 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\bprobe_id\x18\f \x01(\x04R\aprobeId\x12)\n" +
 	"\x10compact_revision\x18\v \x01(\x03R\x0fcompactRevision\x12\x1d\n" +
 	"\n" +
-	"proxy_path\x18\r \x01(\fR\tproxyPath\"\x9f\x02\n" +
+	"proxy_path\x18\r \x01(\fR\tproxyPath\x12\x17\n" +
+	"\ais_slow\x18\x14 \x01(\bR\x06isSlow\"\x9f\x02\n" +
 	"\x11ReadEventsRequest\x12:\n" +
 	"\tselection\x18\x01 \x01(\v2\x1c.revstore.delta.v1.SelectionR\tselection\x12!\n" +
 	"\fmin_revision\x18\x02 \x01(\x03R\vminRevision\x12!\n" +

@@ -13,8 +13,12 @@ import (
 
 const (
 	defaultWindowCount = 1024
-	// The window holds the writes that are applied in burstDelay, between minWindowCount and Config.WindowCount.
+	// The window holds the writes that are applied in burstDelay, from minWindowCount to the largest window.
 	minWindowCount = 128
+	// The largest window also holds the writes of pathLatencyFactor times the network's latency, up to maxWindowFactor
+	// times Config.WindowCount.
+	pathLatencyFactor = 1.5
+	maxWindowFactor   = 8
 	// windowBytes is to large commands what Config.WindowCount is to small ones.
 	windowBytes = 4 << 20
 	// A queue of up to toleratedWindows is never an overload. maxWindows bounds the pending proposals of each class.
@@ -31,8 +35,8 @@ type Config struct {
 	Clock clock.Clock
 	// Sleep suspends a background step. The default is time.Sleep.
 	Sleep func(time.Duration)
-	// WindowCount is the number of foreground writes that a member has in the log at most. The limits on its queue
-	// are multiples of it.
+	// WindowCount is the number of foreground writes that a member has in the log at most, if the members are close
+	// to each other. The limits on its queue are multiples of it.
 	WindowCount int
 	Registerer  prometheus.Registerer
 }
@@ -45,6 +49,8 @@ type Controller struct {
 	// These let AdmitHeaders and HasWindowSpace work without the mutex. hasRefused covers the current interval.
 	isQueueFull, hasRefused atomic.Bool
 	windowCount, limit      atomic.Int64
+	// extraWindowBytes is to windowBytes what the share of the network's latency is to Config.WindowCount.
+	extraWindowBytes atomic.Int64
 	// unreadCount is the number of calls that are known to wait in sockets. Writes are refused while it exceeds limit.
 	unreadCount atomic.Int64
 	// unreadExpiry is the monotonic time from which unreadCount is invalid.
@@ -68,7 +74,7 @@ func NewController(config Config) *Controller {
 	}
 	now := config.Clock.ReadMonotonic()
 	c := &Controller{
-		config: config, signal: delaySignal{intervalStart: now}, overload: overloadDetector{windowCount: config.WindowCount},
+		config: config, signal: delaySignal{intervalStart: now}, overload: overloadDetector{maxCount: maxWindows * config.WindowCount},
 		background: backgroundShare{share: initialShare, endTime: now},
 	}
 	c.updateWindow()
@@ -128,7 +134,8 @@ type QueueState struct {
 
 // HasWindowSpace reports whether another foreground proposal may be sent to the leader.
 func (c *Controller) HasWindowSpace(queue QueueState) bool {
-	return queue.ReleasedCount < int(c.windowCount.Load()) && queue.ReleasedBytes < windowBytes
+	return queue.ReleasedCount < int(c.windowCount.Load()) &&
+		queue.ReleasedBytes < windowBytes+int(c.extraWindowBytes.Load())
 }
 
 // HasExcess reports whether queue exceeds the limit of an overload, and has a proposal that waits for the window.
@@ -199,11 +206,26 @@ func (c *Controller) advanceTime(now time.Duration) {
 	if !c.overload.isCongested() {
 		c.signal.updateBaseLatency(ended, hadBackgroundWork)
 	}
+	if ended.appliedCount > 0 {
+		c.signal.baseLatency = max(c.signal.baseLatency, min(c.signal.pathLatency, ended.meanLatency))
+	}
 	c.updateWindow()
 }
 
 func (c *Controller) updateWindow() {
-	c.windowCount.Store(int64(min(max(c.signal.countWritesIn(burstDelay), minWindowCount), c.config.WindowCount)))
+	extraCount := int(pathLatencyFactor * float64(c.signal.countWritesIn(c.signal.pathLatency)))
+	extraCount = min(extraCount, (maxWindowFactor-1)*c.config.WindowCount)
+	c.overload.windowCount = c.config.WindowCount + extraCount
+	c.windowCount.Store(int64(min(max(c.signal.countWritesIn(burstDelay), minWindowCount), c.overload.windowCount)))
+	c.extraWindowBytes.Store(int64(extraCount) * windowBytes / int64(c.config.WindowCount))
+}
+
+// SetPathLatency sets the duration of the network round trips that a write needs. The latency of the writes themselves
+// cannot tell distance from a queue.
+func (c *Controller) SetPathLatency(latency time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.signal.pathLatency = latency
 }
 
 // GetBackgroundDelay returns the time until the next step of background work may start.

@@ -186,3 +186,15 @@ func TestUnreadCallsThatNeverArriveExpire(t *testing.T) {
 	require.Zero(t, model.runOpenLoop(time.Second, 1).refusalCount)
 	require.Zero(t, model.runOpenLoop(time.Millisecond, 2000).refusalCount, "the overload has ended")
 }
+
+func TestWindowCoversPathLatency(t *testing.T) {
+	const pathLatency = 80 * time.Millisecond
+	member := newMemberModel(100, time.Millisecond)
+	member.runOpenLoop(time.Second, 30)
+	member.baseLatency = pathLatency
+	member.controller.SetPathLatency(pathLatency)
+	require.Zero(t, member.runOpenLoop(2*time.Second, 30).refusalCount)
+	result := member.runOpenLoop(2*time.Second, 30)
+	require.Zero(t, result.refusalCount)
+	require.Equal(t, pathLatency, result.getP99())
+}

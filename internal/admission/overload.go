@@ -18,7 +18,8 @@ const (
 
 // overloadDetector sets the limit on pending foreground writes.
 type overloadDetector struct {
-	windowCount int
+	// windowCount is the largest window at the current distance, and maxCount the highest limit.
+	windowCount, maxCount int
 	// queueLength counts the pending writes and the unread calls, and peakCount the highest in this interval.
 	queueLength, peakCount int
 	// A congestion is a run of intervals in which the queue exceeds the window. Only those in which writes are applied count,
@@ -32,7 +33,7 @@ type overloadDetector struct {
 
 func (d *overloadDetector) recordQueueLength(now time.Duration, queueLength int) {
 	d.queueLength, d.peakCount = queueLength, max(d.peakCount, queueLength)
-	if queueLength >= maxWindows*d.windowCount {
+	if queueLength >= d.maxCount {
 		d.isOverloaded, d.lastRefusalTime = true, now
 	}
 }
@@ -60,9 +61,8 @@ func (d *overloadDetector) addSample(ended sample, signal *delaySignal, hasRefus
 func (d *overloadDetector) isCongested() bool { return d.isOverloaded || d.initialCount > 0 }
 
 func (d *overloadDetector) getLimit(signal *delaySignal) int {
-	maxCount := maxWindows * d.windowCount
 	if !d.isOverloaded {
-		return maxCount
+		return d.maxCount
 	}
-	return min(max(signal.countWritesIn(signal.baseLatency+targetDelay), d.windowCount/minLimitDivisor, 1), maxCount)
+	return min(max(signal.countWritesIn(signal.baseLatency+targetDelay), d.windowCount/minLimitDivisor, 1), d.maxCount)
 }

@@ -30,6 +30,8 @@ type delaySignal struct {
 	writesPerSecond float64
 	// baseLatency is the usual latency of this cluster's disks and network, or zero before the first write.
 	baseLatency time.Duration
+	// pathLatency is the argument of SetPathLatency, and a lower bound of baseLatency.
+	pathLatency time.Duration
 	// queueingDelay is the excess of the last interval's mean latency over baseLatency.
 	queueingDelay time.Duration
 }

@@ -352,6 +352,7 @@ type serverState struct {
 	clusterID, memberID, leaderID, term uint64
 	hopCount                            uint32
 	proxyPath                           string
+	isSlow                              bool
 	mvcc.Boundaries
 }
 
@@ -360,14 +361,14 @@ func (s *subscriber) takeStateChange() *deltapb.ServerState {
 	member := s.Backend.GetStatus()
 	state := serverState{
 		member.ClusterID, member.MemberID, member.LeaderID, member.Term, member.HopCount, member.ProxyPath,
-		s.Backend.GetStore().GetBoundaries(),
+		member.ShedsClients, s.Backend.GetStore().GetBoundaries(),
 	}
 	if state == s.sentState && s.probeID == s.sentProbeID {
 		return nil
 	}
 	s.sentState, s.sentProbeID = state, s.probeID
 	return &deltapb.ServerState{
-		ProbeId:   s.probeID,
+		ProbeId: s.probeID, IsSlow: state.isSlow,
 		ClusterId: state.clusterID, MemberId: state.memberID, LeaderId: state.leaderID, RaftTerm: state.term, HopCount: state.hopCount,
 		ProxyPath:      []byte(state.proxyPath),
 		OldestRevision: int64(state.OldestRevision), OldestWatchRevision: int64(state.OldestWatchRevision), PurgeRevision: int64(state.PurgeRevision),

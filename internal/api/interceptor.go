@@ -187,6 +187,8 @@ func (i *interceptor) superviseStream(ctx context.Context, method string, isLoca
 		case methodPolicies[method].lifetime == endsAtShutdown:
 		case !member.IsServing && methodPolicies[method].onLag.needsService(ctx) && (method != pb.Lease_LeaseKeepAlive_FullMethodName || !i.hasFallbackRenewer(ctx)):
 			return errNotServing
+		case grpcserver.GetStream(ctx).MustMove():
+			return errMemberSlow
 		case i.isRefusedByMigration(ctx, method), isLocal && i.isServedByEtcd(ctx, method):
 			return mvcc.ErrMigrating
 		case member.LeaderID != 0, needsLeader && i.canRenewOnOtherMember(ctx, method):

@@ -58,6 +58,10 @@ func (s *maintenanceServer) Status(ctx context.Context, _ *pb.StatusRequest) (*p
 	for _, alarm := range store.GetAlarms() {
 		problems = append(problems, fmt.Sprintf("memberID:%d alarm:%s", alarm.MemberID, alarm.Type))
 	}
+	// etcd's tools take any error for a failure, and a slow member works.
+	if status.IsAllowedWithoutQuorum(ctx) {
+		problems = append(problems, describeSlowness(member)...)
+	}
 	return &pb.StatusResponse{
 		Header:           s.newHeader(),
 		Version:          EtcdVersion,

@@ -81,6 +81,16 @@ func TestLinkReturnsToPreferredEndpointWithoutFailingCalls(t *testing.T) {
 }
 
 func TestLinkLeavesServerWithoutLeader(t *testing.T) {
+	requireLinkLeavesServer(t, (*testServer).removeLeader)
+}
+
+func TestLinkLeavesSlowServer(t *testing.T) {
+	requireLinkLeavesServer(t, func(server *testServer) {
+		server.backend.updateStatus(func(member *status.Status) { member.ShedsClients = true })
+	})
+}
+
+func requireLinkLeavesServer(t *testing.T, injectFault func(*testServer)) {
 	servers := map[uint64]*testServer{}
 	var endpoints []url.URL
 	for _, memberID := range []uint64{11, 12} {
@@ -96,7 +106,7 @@ func TestLinkLeavesServerWithoutLeader(t *testing.T) {
 	require.NoError(t, err)
 
 	firstID := link.GetStatus().MemberID
-	servers[firstID].removeLeader()
+	injectFault(servers[firstID])
 	require.Eventually(t, func() bool { return link.GetStatus().MemberID != firstID }, testTimeout, time.Millisecond)
 	require.NotZero(t, link.GetStatus().LeaderID)
 }

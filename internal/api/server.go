@@ -81,6 +81,8 @@ type Config struct {
 	ProgressNotifyInterval   time.Duration
 	// Memory bounds the requests and responses in memory.
 	Memory membudget.Budget
+	// GetShedEpoch is GetEpoch of grpcserver.ShedConfig.
+	GetShedEpoch func() uint64
 	// Admission is the controller of the Backend. The default is one that sees no writes.
 	Admission *admission.Controller
 	// StallTimeout is how long a client may stop transferring a message whose memory or disk space other calls need.
@@ -147,6 +149,7 @@ func NewServer(config Config) *Server {
 		OverloadError:      rpctypes.ErrGRPCRequestTooManyRequests,
 		Memory:             config.Memory,
 		StallTimeout:       config.StallTimeout,
+		Shed:               newShedConfig(config.GetShedEpoch),
 		Registerer:         config.Registry,
 	})
 

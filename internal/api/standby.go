@@ -130,6 +130,8 @@ func (i *interceptor) forwardRefusedStream(stream grpc.ServerStream, info *grpc.
 			return errNotServing
 		case isWatch && member.NeedsLink:
 			return errLinkNeeded
+		case grpcserver.GetStream(stream.Context()).MustMove():
+			return errMemberSlow
 		}
 		return nil
 	})

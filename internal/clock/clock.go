@@ -1,7 +1,10 @@
 // Package clock abstracts the time source, so that a simulation can supply its own.
 package clock
 
-import "time"
+import (
+	"syscall"
+	"time"
+)
 
 // Clock reads the two clocks of a machine. Implementations are safe for concurrent use.
 type Clock interface {
@@ -21,3 +24,10 @@ func (System) ReadWall() time.Time { return time.Now() }
 
 // ReadMonotonic implements Clock.
 func (System) ReadMonotonic() time.Duration { return time.Since(processStart) }
+
+// ReadCPUTime returns the processor time that this process has used.
+func ReadCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -44,6 +44,8 @@ const (
 
 // The features of version 5.
 const (
+	// Probes is the peer message that measures round trips. It needs only the receiver's support, not the cluster's.
+	Probes = Feature(V5)
 	// ProtobufState encodes the state machine's state as a protobuf message.
 	ProtobufState = Feature(V5)
 	// IndexLifetimes stores in the index file the revision at which each key became live.

@@ -11,7 +11,7 @@ import (
 
 // getLogStall returns the duration of this member's current write of the log, or zero below absence.MinLogStall.
 func (n *Node) getLogStall() time.Duration {
-	if duration := n.now - n.appends.busySince; n.appends.isBusy && duration >= absence.MinLogStall {
+	if duration := n.getBusyDuration(n.appends.isBusy, n.appends.busySince); duration >= absence.MinLogStall {
 		return duration
 	}
 	return 0

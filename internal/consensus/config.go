@@ -58,6 +58,9 @@ type Config struct {
 	Random            *rand.Rand
 	HeartbeatInterval time.Duration
 	ElectionTimeout   time.Duration
+	// LeaderPriority and ReadCPUTime are those fields of outlier.Config.
+	LeaderPriority int32
+	ReadCPUTime    func() time.Duration
 	// RetainedLogBytes is the size of the log tail kept for members that fall behind.
 	RetainedLogBytes int64
 	// Memory and Admission bound the pending proposals.
@@ -81,6 +84,8 @@ type Network interface {
 	Send(to uint64, prefix []byte, payloads ...[]byte) bool
 	// Flush transmits the messages that Send has queued. It does not block, and is called without the Node's mutex.
 	Flush()
+	// DiscardQueues drops the messages that are on their way to other members.
+	DiscardQueues()
 	// SetPeers sets the peer URLs of all other members.
 	SetPeers(peerURLs map[uint64][]string, appliedIndex uint64)
 }

@@ -10,9 +10,9 @@
 //
 // # Structure
 //
-// The protocol's decisions are made by the subpackages membership, rejoin, election, absence, clocksync, proposal and
-// readindex. Each owns its state, has no lock, clock or network, and never calls Raft. Node connects them with Raft,
-// the log, the network and the state machine. intercept.go lists every deviation from plain Raft.
+// The protocol's decisions are made by the subpackages membership, rejoin, election, absence, clocksync, outlier, proposal
+// and readindex. Each owns its state, has no lock, clock or network, and never calls Raft. Node connects them with
+// Raft, the log, the network and the state machine. intercept.go lists every deviation from plain Raft.
 //
 // # Concurrency
 //

@@ -9,6 +9,7 @@ import (
 // voters still hear from it and ignore the pre-vote.
 func (n *Node) HandleDisconnect(from uint64) {
 	n.update(func() {
+		n.outliers.HandleDisconnect(from)
 		if from == n.leaderID && n.fetch.staged == nil {
 			n.suspectLeader()
 		}
@@ -22,6 +23,7 @@ func (n *Node) HandleDisconnect(from uint64) {
 // responses behind that message can wait for longer than the election timeout.
 func (n *Node) HandlePartialMessage(from uint64) {
 	n.update(func() {
+		n.outliers.RecordTraffic(n.now, from, false)
 		switch {
 		case n.leadership != nil:
 			n.recordTransmission(from)
@@ -43,12 +45,6 @@ func (n *Node) recordTransmission(id uint64) {
 		lead.transmissionExpiry = n.now + n.config.ElectionTimeout
 		lead.followers.RecordResponse(id, n.now)
 	}
-}
-
-// SetUnfitLeaders names the members that should not lead. None of them is chosen as a successor, and if this member
-// is one, it hands over leadership and campaigns only after the others.
-func (n *Node) SetUnfitLeaders(ids []uint64) {
-	n.update(func() { n.election.SetUnfitIDs(ids) })
 }
 
 func (n *Node) handleLeaderChange() {

@@ -439,6 +439,18 @@ func (n *Node) suspectLeader() {
 	n.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 }
 
+// takeOverLeadership campaigns without a pre-vote, which the followers of a running leader would refuse. A transfer
+// would wait behind the entries on a full link.
+//
+// Invariant: the forged message is one that the leader of this term could have sent at any time.
+func (n *Node) takeOverLeadership() {
+	if n.canCampaign() {
+		n.election.PostponeCampaign(n.now)
+		n.stepRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(n.leaderID), To: &n.id, Term: new(n.term)})
+		n.drainReady()
+	}
+}
+
 // sendHeartbeats makes the leader step down instead if it has lost its quorum, or counts a stalled absent voter. Raft's own
 // check takes between one and two election timeouts, which is too long for a failure and too short for an overload.
 //

@@ -13,9 +13,6 @@ import (
 	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
 )
 
-// transferRetryTimeoutCount is the number of election timeouts between transfers. A failed one blocks writes for one.
-const transferRetryTimeoutCount = 5
-
 // leadership is the state that lasts for one term of this member as the leader.
 type leadership struct {
 	startTime, heartbeatTime, lastEntryTime time.Duration
@@ -35,8 +32,6 @@ type leadership struct {
 	acknowledgingIDs map[uint64]bool
 	// resendTimes holds the earliest time at which a follower's rejection may make Raft send its entries again.
 	resendTimes map[uint64]time.Duration
-	// transferRetryTime is the earliest time at which transferIfImpaired repeats a transfer that has failed.
-	transferRetryTime time.Duration
 	// transmissionExpiry is the time until which Raft's own quorum check, which sees only complete responses, is suspended.
 	transmissionExpiry time.Duration
 	// proposers holds the followers that have forwarded proposals.
@@ -136,41 +131,8 @@ func (n *Node) tickLeader() {
 	lead.sequencer.DropExpiredRecords()
 	n.sendIndirectPings()
 	n.updateAbsence()
-	n.transferIfImpaired()
+	n.transferIfDue()
 	n.sendHeartbeats()
-}
-
-// transferIfImpaired hands over leadership if this member is unfit, or if its disk has stalled while a
-// quorum commits without it. Without such a quorum no successor could start its term, and reads would stop too.
-// A stalled read always counts: a successor can supply the follower that the quorum may be waiting for.
-func (n *Node) transferIfImpaired() {
-	isLogStalled := n.appends.isBusy && n.now-n.appends.busySince >= n.config.ElectionTimeout
-	isReadStalled := n.logRead.isBusy && n.now-n.logRead.busySince >= n.config.ElectionTimeout
-	if !isLogStalled && !isReadStalled && !n.election.IsUnfit(n.id) {
-		return
-	}
-	// Without this delay, voters that are all impaired would pass leadership around continuously.
-	if n.now-n.leadership.startTime < 2*n.config.ElectionTimeout || n.now < n.leadership.transferRetryTime {
-		return
-	}
-	if id := n.findSuccessor(); id != raft.None && (!isLogStalled || isReadStalled || n.commitIndex > n.appends.durableLast.Index) {
-		n.leadership.transferRetryTime = n.now + transferRetryTimeoutCount*n.config.ElectionTimeout
-		n.raft.TransferLeader(id)
-	}
-}
-
-// findSuccessor returns the active voter with the longest log.
-func (n *Node) findSuccessor() (successorID uint64) {
-	var matchIndex uint64
-	for _, id := range n.applied.Membership.ListVoterIDs() {
-		if id == n.id || !n.leadership.followers.IsActive(id, n.now, 3*n.config.HeartbeatInterval) || n.election.IsUnfit(id) {
-			continue
-		}
-		if progress := n.getProgress(id); progress.State == tracker.StateReplicate && progress.Match > matchIndex && n.canAcknowledge(id) {
-			successorID, matchIndex = id, progress.Match
-		}
-	}
-	return successorID
 }
 
 // TransferLeadership starts a transfer to the voter with the given id, or to the most suitable one if id is zero.
@@ -183,7 +145,7 @@ func (n *Node) TransferLeadership(id uint64) error {
 			return
 		}
 		if id == raft.None {
-			id = n.findSuccessor()
+			id = n.outliers.ChooseSuccessor(n.listSuccessors(), n.health.UnfitIDs)
 		}
 		if !n.applied.Membership.IsVoter(id) {
 			err = ErrBadTransferee

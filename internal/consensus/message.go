@@ -12,6 +12,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/consensus/absence"
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
+	"github.com/voskar-cloud/revstore/internal/consensus/outlier"
 	"github.com/voskar-cloud/revstore/internal/consensus/proposal"
 	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
 )
@@ -44,12 +45,15 @@ type message struct {
 	forward   proposal.Forward
 	control   control
 	gossip    []byte
+	probe     *outlier.Probe
 }
 
-// control is a rare message, of which one field is set.
+// control is a message outside the path of a call, of which one field is set.
 type control struct {
 	Probe  *rejoin.Probe  `json:"probe,omitempty"`
 	Report *rejoin.Report `json:"report,omitempty"`
+	// Timing is an encoded outlier.Probe. Earlier releases ignore it, and would log a message of a new kind.
+	Timing []byte `json:"timing,omitempty"`
 	// ResignedTerm announces that the sender has stopped leading that term.
 	ResignedTerm uint64 `json:"resignedTerm,omitempty"`
 	// ReceivingTerm tells the leader of that term that the sender is in the middle of receiving one of its messages.
@@ -95,6 +99,9 @@ func decodeMessage(data []byte) (message, error) {
 		// Decoding into decoded would move every message to the heap.
 		var content control
 		err = json.Unmarshal(body, &content)
+		if err == nil && content.Timing != nil {
+			decoded.probe, err = outlier.DecodeProbe(content.Timing)
+		}
 		decoded.control = content
 	case messageGossip:
 		decoded.gossip = body

@@ -3,6 +3,8 @@ package consensus
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/outlier"
 )
 
 // metrics uses etcd's names where the meaning is the same.
@@ -14,6 +16,8 @@ type metrics struct {
 	hasLeader, isLeader, isLearner, isTrusted          prometheus.Gauge
 	commitIndex, appliedIndex, pendingProposals        prometheus.Gauge
 	isOverloaded                                       prometheus.Gauge
+	takeovers                                          prometheus.Counter
+	slowCauses                                         map[outlier.Cause]prometheus.Gauge
 	omittedBytes                                       prometheus.Counter
 	lastLeaderTerm                                     uint64
 }
@@ -37,7 +41,16 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		applySeconds.Observe(seconds)
 		commitSeconds.Observe(seconds)
 	}
+	slowGauges := factory.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "revstore_member_slow", Help: "1 while this member is much slower than a majority, for that cause.",
+	}, []string{"cause"})
+	slowCauses := map[outlier.Cause]prometheus.Gauge{}
+	for _, cause := range outlier.Causes {
+		slowCauses[cause] = slowGauges.WithLabelValues(cause.String())
+	}
 	return &metrics{
+		slowCauses:         slowCauses,
+		takeovers:          newCounter("revstore_leader_takeovers_total", "Campaigns of this member against a slow leader."),
 		syncSeconds:        newHistogram("etcd_disk_wal_fsync_duration_seconds", "Time to write and sync one group of log entries."),
 		checkpointSeconds:  newHistogram("revstore_checkpoint_duration_seconds", "Time to persist one checkpoint."),
 		applySeconds:       prometheus.ObserverFunc(observeApply),
@@ -81,6 +94,9 @@ func (m *metrics) recordStatus(status *Status, memberID uint64, pendingCount int
 	setFlag(m.isLearner, member.IsLearner)
 	setFlag(m.isTrusted, status.IsTrusted)
 	setFlag(m.isOverloaded, isOverloaded)
+	for _, cause := range outlier.Causes {
+		setFlag(m.slowCauses[cause], status.Verdict.Cause == cause)
+	}
 	m.commitIndex.Set(float64(status.CommitIndex))
 	m.appliedIndex.Set(float64(status.AppliedIndex))
 	m.pendingProposals.Set(float64(pendingCount))

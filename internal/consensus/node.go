@@ -15,6 +15,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/consensus/clocksync"
 	"github.com/voskar-cloud/revstore/internal/consensus/election"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
+	"github.com/voskar-cloud/revstore/internal/consensus/outlier"
 	"github.com/voskar-cloud/revstore/internal/consensus/proposal"
 	"github.com/voskar-cloud/revstore/internal/consensus/readindex"
 	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
@@ -66,6 +67,9 @@ type Node struct {
 	sendPayloads [][]byte
 	// isSoleVoter reports that the applied membership has no other voter.
 	isSoleVoter bool
+	// health is set by SetHealth, and isStopping by DeclineLeadership.
+	health     Health
+	isStopping bool
 	// hasSent reports that the current input has queued a message.
 	hasSent bool
 	// receivingNoticeTime is when this member last sent control.ReceivingTerm.
@@ -79,6 +83,7 @@ type Node struct {
 	recovery  *rejoin.Recovery
 	contacts  *absence.Contacts
 	clocks    *clocksync.Tracker
+	outliers  *outlier.Judge
 
 	appends     appendQueue
 	applies     applyQueue
@@ -147,6 +152,10 @@ func New(config Config) (*Node, error) {
 		HeartbeatInterval: config.HeartbeatInterval, ElectionTimeout: config.ElectionTimeout,
 		MaxLogTimeAge: 2 * idleEntryInterval,
 	})
+	n.outliers = outlier.NewJudge(outlier.Config{
+		MemberID: n.id, ProcessID: n.proposerID, Priority: config.LeaderPriority, ElectionTimeout: config.ElectionTimeout,
+		ReadCPUTime: config.ReadCPUTime,
+	})
 	if hasFloor {
 		n.recovery.ResumeAtFloor(n.now, floor)
 		n.logger.Info("storage is empty and the log is verified: this member votes while it fetches a snapshot", "floorIndex", floor.Index)
@@ -209,6 +218,7 @@ func (n *Node) Receive(from uint64, encodedMessages [][]byte) {
 			n.answerRemovedMember(from, messages)
 			return
 		}
+		n.outliers.RecordTraffic(n.now, from, true)
 		for index := range messages {
 			if n.isSoleVoter {
 				n.checkSoleVoter(from, &messages[index])
@@ -228,6 +238,8 @@ func (n *Node) handleMessage(from uint64, received *message) {
 		n.handleRemovalConfirmation(from, received.control.RemainingVoterIDs)
 	case n.fetch.staged != nil:
 		// Raft is about to be restarted from a snapshot.
+	case received.probe != nil:
+		n.outliers.HandleProbe(n.now, from, received.probe)
 	case received.kind == messageRaft:
 		n.handleRaftMessage(from, received.raft)
 	case received.kind == messagePartialAppend:

@@ -37,7 +37,7 @@ func (n *Node) drainReady() {
 			n.setRole(ready.RaftState, ready.Lead)
 		}
 		for _, readState := range ready.ReadStates {
-			n.reads.ConfirmRound(n.term, readState)
+			n.reads.ConfirmRound(n.now, n.term, readState)
 		}
 		n.routeMessages(ready.Messages, ready.MustSync)
 	}
@@ -45,6 +45,10 @@ func (n *Node) drainReady() {
 
 func (n *Node) setHardState(hardState *raftpb.HardState) {
 	if hardState.GetTerm() != n.term {
+		if n.leadership != nil && n.outliers.HasFullLinks() {
+			// This member's proposals would wait for seconds behind entries that nobody accepts any more.
+			n.config.Network.DiscardQueues()
+		}
 		n.leadership = nil
 		n.reads.AbandonRound()
 	}

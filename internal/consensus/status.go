@@ -1,6 +1,9 @@
 package consensus
 
-import "github.com/voskar-cloud/revstore/internal/consensus/membership"
+import (
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
+	"github.com/voskar-cloud/revstore/internal/consensus/outlier"
+)
 
 // Status is an immutable summary of a Node. Its indexes are up to one TickInterval old.
 type Status struct {
@@ -16,6 +19,7 @@ type Status struct {
 	// IsLeaderOverdue reports that requests are refused for lack of a leader.
 	IsLeaderOverdue bool
 	Wait            Wait
+	Verdict         outlier.Verdict
 }
 
 // GetStatus returns the current status without locking.
@@ -36,6 +40,7 @@ func (n *Node) publishStatus() {
 		AppliedIndex: n.applied.Index,
 		Membership:   n.applied.Membership,
 		IsTrusted:    n.recovery.IsTrusted(),
+		Verdict:      n.outliers.GetVerdict(),
 		IsStopped:    n.failure != nil,
 	}
 	if n.isLeaderOverdue() {

@@ -20,7 +20,8 @@ func (n *Node) stepTick() bool {
 		if n.now < n.ticks.dueTime {
 			return
 		}
-		n.detector.RecordTick(n.now, n.now-n.ticks.dueTime)
+		lateness := n.now - n.ticks.dueTime
+		n.detector.RecordTick(n.now, lateness)
 		n.ticks = tickState{lastTime: n.now}
 		n.metrics.failedProposals.Add(float64(n.proposals.CheckTimeouts(n.now, n.term, n.isLeaderOverdue())))
 		n.reads.CheckTimeouts(n.now, n.isLeaderOverdue())
@@ -28,6 +29,7 @@ func (n *Node) stepTick() bool {
 		n.tickFetch()
 		n.announceAppliedPosition()
 		n.tickAbsence()
+		n.tickOutliers(lateness)
 		if n.fetch.staged == nil {
 			n.tickRecovery()
 			if n.leadership != nil {
@@ -45,7 +47,7 @@ func (n *Node) stepTick() bool {
 func (n *Node) scheduleTick() {
 	ticks := &n.ticks
 	dueTime := ticks.lastTime + TickInterval
-	if n.isIdle() {
+	if n.isIdle() && !n.outliers.NeedsFrequentTicks() {
 		dueTime = ticks.lastTime + maxTickInterval
 	}
 	deadline := n.getElectionDeadline()

@@ -63,6 +63,8 @@ type connection struct {
 	deadlines           deadlineState
 	reservedCalls       quota // The calls of Config.ReservedMethod beyond their client's quota of streams.
 	congestion          congestionState
+	// trial is nil unless the server sheds its clients.
+	trial *endpointTrial
 
 	// output holds the frames for the next write. framer appends to it.
 	output        outputQueue
@@ -123,9 +125,12 @@ func (c *connection) closeConnection() {
 func (c *connection) startDrain() {
 	c.mutex.Lock()
 	defer c.flushAndUnlock()
-	if c.state != stateOpen {
-		return
+	if c.state == stateOpen {
+		c.announceDrain()
 	}
+}
+
+func (c *connection) announceDrain() {
 	c.state = stateAnnounced
 	_ = c.framer.WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil)
 	_ = c.framer.WritePing(false, drainPing)

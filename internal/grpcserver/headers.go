@@ -75,15 +75,19 @@ func (s *Stream) openCall(frame *http2.MetaHeadersFrame) error {
 		return c.server.config.OverloadError
 	}
 	c.mutex.Unlock()
-	err := c.server.config.AdmitCall(s.method.info.FullMethod, s.client.identity)
+	refusal := c.server.config.AdmitCall(s.method.info.FullMethod, s.client.identity)
 	c.mutex.Lock()
-	if err != nil || s.isClosed {
-		return err
+	if refusal != nil && c.server.getShedEpoch() == 0 || s.isClosed {
+		return refusal
 	}
-	err = s.parseFields(frame.RegularFields())
+	err := s.parseFields(frame.RegularFields())
 	switch {
+	case refusal != nil && !s.isOnTrial():
+		return refusal
 	case err != nil:
 		return err
+	case s.method.handleUnary == nil && s.shedCall(nil):
+		return c.server.config.Shed.Error
 	case s.method.handleUnary == nil && (s.tryCountHandler(&s.client.streamCalls) || isReserved && s.tryCountHandler(s.client.reservedCalls)):
 		s.startStreamHandler()
 	case s.method.handleUnary == nil:

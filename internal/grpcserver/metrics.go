@@ -8,7 +8,7 @@ import (
 type metrics struct {
 	writes, blockedWrites, inlineCalls, deferredPings, protocolErrors, gzipSavedBytes prometheus.Counter
 	unreadCalls, memoryWaitSeconds, refusedWatchers                                   prometheus.Counter
-	sentBytes, receivedBytes                                                          prometheus.Counter
+	sentBytes, receivedBytes, shedCalls, shedConnections                              prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -26,6 +26,8 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		gzipSavedBytes:    newCounter("revstore_grpc_gzip_saved_bytes_total", "Bytes saved by compressing responses on congested links."),
 		sentBytes:         newCounter("etcd_network_client_grpc_sent_bytes_total", "Bytes of HTTP/2 frames sent to clients."),
 		receivedBytes:     newCounter("etcd_network_client_grpc_received_bytes_total", "Bytes of messages received from clients."),
+		shedCalls:         newCounter("revstore_shed_calls_total", "Calls that a slow member has refused, to be repeated on another."),
+		shedConnections:   newCounter("revstore_shed_connections_total", "Connections that a slow member has drained."),
 		protocolErrors:    newCounter("revstore_grpc_protocol_errors_total", "Connections that were closed for violating HTTP/2 or a limit."),
 	}
 }

@@ -42,6 +42,7 @@ func (c *connection) handlePing(frame *http2.PingFrame) error {
 		if frame.Data == drainPing {
 			c.refuseNewCalls()
 		}
+		c.handleTrialPing(frame.Data)
 		return nil
 	}
 	pings, now := &c.pings, time.Now()

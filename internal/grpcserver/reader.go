@@ -167,6 +167,7 @@ func (c *connection) handleFrame(frame http2.Frame) error {
 	case *http2.SettingsFrame:
 		return c.handleSettings(frame)
 	case *http2.RSTStreamFrame:
+		c.trial.discardSample(frame.StreamID)
 		c.cancelStream(frame.StreamID)
 	case *http2.PushPromiseFrame:
 		return &protocolError{http2.ErrCodeProtocol, "PUSH_PROMISE from a client"}

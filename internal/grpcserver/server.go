@@ -34,7 +34,7 @@ func (o *ConnectionOptions) applyDefaults() {
 	o.MinPingInterval = cmp.Or(max(0, o.MinPingInterval), minPingInterval)
 }
 
-// Config configures a Server. Only the interceptors and Registerer are optional.
+// Config configures a Server. Only the interceptors, Shed and Registerer are optional.
 type Config struct {
 	ConnectionOptions
 	Codec             encoding.CodecV2
@@ -59,6 +59,7 @@ type Config struct {
 	// their share.
 	Memory       membudget.Budget
 	StallTimeout time.Duration
+	Shed         ShedConfig
 	Registerer   prometheus.Registerer
 }
 
@@ -69,6 +70,7 @@ type method struct {
 	handleUnary  grpc.MethodHandler
 	handleInline InlineHandler
 	handleStream grpc.StreamHandler
+	isShed       bool
 }
 
 // Server implements grpc.ServiceRegistrar. All handlers must be set before the first call of Serve.
@@ -83,6 +85,8 @@ type Server struct {
 	batchSlots *semaphore.Weighted
 	compressor gzipCompressor
 	link       linkState
+
+	reconnections reconnectionTable
 
 	incompleteCallCount, inputBytes, queuedBytes atomic.Int64
 	unaryCallCount, streamCount, unreadBytes     atomic.Int64
@@ -102,7 +106,8 @@ func NewServer(config Config) *Server {
 	return &Server{
 		HTTPHandler: http.NotFoundHandler(), config: config, metrics: newMetrics(config.Registerer),
 		methods: map[string]*method{}, connections: map[*connection]struct{}{}, runner: handlerRunner{calls: make(chan *Stream)},
-		batchSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0) - 1)),
+		reconnections: reconnectionTable{groups: map[string]*reconnectionGroup{}},
+		batchSlots:    semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0) - 1)),
 	}
 }
 
@@ -110,6 +115,7 @@ func NewServer(config Config) *Server {
 func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 	addMethod := func(name string, added *method) {
 		added.service, added.info.FullMethod = service, "/"+description.ServiceName+"/"+name
+		added.isShed = slices.Contains(s.config.Shed.Methods, added.info.FullMethod)
 		s.methods[added.info.FullMethod] = added
 	}
 	for _, unary := range description.Methods {
@@ -162,6 +168,7 @@ func (s *Server) startConnection(accepted net.Conn) {
 	}
 	s.connections[added] = struct{}{}
 	s.readers.Go(func() {
+		added.holdHandshake()
 		added.runReader()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

@@ -48,6 +48,8 @@ type Stream struct {
 	// isFinished is set once the call accepts no more messages, and isClosed once it will send no more frames.
 	isFinished, isClosed bool
 	transferredBytes     int
+	// admittedEpoch is the result of ShedConfig.GetEpoch under which the call was not refused, or zero.
+	admittedEpoch uint64
 	// ctx is created at its first use.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -152,6 +154,10 @@ func (s *Stream) startUnaryHandler(request incomingMessage, isBorrowed bool) {
 		s.failCall(errDeadlineExceeded)
 		return
 	}
+	if s.shedCall(request.data) {
+		s.failCall(s.connection.server.config.Shed.Error)
+		return
+	}
 	s.endIncompleteState()
 	s.hasHandler = true
 	s.connection.unaryHandlerCount++
@@ -209,6 +215,7 @@ func (s *Stream) waitUntil(signal <-chan struct{}, isReady func() bool) error {
 // failCall ends the call because of its input.
 func (s *Stream) failCall(err error) {
 	if s.readable == nil && !s.isFinished && s.method != nil {
+		s.recordEarlyFailure(err)
 		s.connection.server.config.RecordRefusal(s.method.info.FullMethod, err)
 	}
 	s.finishCall(err)

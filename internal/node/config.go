@@ -69,6 +69,8 @@ type Config struct {
 	ProgressNotifyInterval time.Duration
 	HeartbeatInterval      time.Duration
 	ElectionTimeout        time.Duration
+	LeaderPriority         int32
+	ShedClients            bool
 
 	LogSettings
 

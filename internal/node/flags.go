@@ -54,6 +54,8 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.Tuning.MaxLearnerCount, "max-learners", 0, "most learners (default: no limit)")
 	flags.Var((*milliseconds)(&c.HeartbeatInterval), "heartbeat-interval", "interval of the leader's heartbeats")
 	flags.Var((*milliseconds)(&c.ElectionTimeout), "election-timeout", "time without a heartbeat after which a member may start an election (default: 400, or 10 heartbeats if that is fewer than 5)")
+	flags.Int32Var(&c.LeaderPriority, "leader-priority", 0, "leadership moves to the healthy voter with the highest value")
+	flags.BoolVar(&c.ShedClients, "shed-clients", true, "move etcd clients to their other endpoints while this member is slow")
 
 	registerCompatibilityFlags(flags)
 }

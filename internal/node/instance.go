@@ -153,6 +153,8 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 		StartRevision:     kv.Revision(identity.Cluster.StartRevision),
 		HeartbeatInterval: n.config.HeartbeatInterval,
 		ElectionTimeout:   n.config.ElectionTimeout,
+		LeaderPriority:    n.config.LeaderPriority,
+		ReadCPUTime:       clock.ReadCPUTime,
 		Logger:            n.logger,
 		Registerer:        registry,
 	})
@@ -173,8 +175,16 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 	current.server = n.newAPIServer(api.Config{
 		IsReopened: isReopened, Backend: current.Replica, Member: current.Replica, Admission: current.GetAdmission(), Registry: registry,
 		Forwarder: n.wrapForwarder(current.standby), Etcd: current.etcd, FallbackRenewer: current.renewer,
+		GetShedEpoch: n.config.selectShedEpoch(current.Replica),
 	})
 	return current, nil
+}
+
+func (c *Config) selectShedEpoch(member *replica.Replica) func() uint64 {
+	if !c.ShedClients {
+		return nil
+	}
+	return member.GetShedEpoch
 }
 
 func (i *instance) hasInitialRevision() bool { return i.GetStore().GetRevision() == kv.InitialRevision }

@@ -156,12 +156,22 @@ func (r *Replica) GetStatus() status.Status {
 		IsLearner:    member.IsLearner,
 		IsServing:    r.supervisor.isServing() && isMember && !current.IsStopped,
 
+		SlowCause:         current.Verdict.Cause.String(),
+		ShedsClients:      current.Verdict.ShedsClients,
 		IsHashUnconfirmed: r.supervisor.divergence.isUnconfirmed.Load(),
 	}
 	if problems := r.supervisor.problems.Load(); problems != nil {
 		result.Problems = *problems
 	}
 	return result
+}
+
+// GetShedEpoch returns zero unless this member sheds its clients. It rises when the voters that remain for them change.
+func (r *Replica) GetShedEpoch() uint64 {
+	if verdict := r.node.GetStatus().Verdict; verdict.ShedsClients {
+		return verdict.Epoch
+	}
+	return 0
 }
 
 // GetUsage describes the member's files.

@@ -24,6 +24,7 @@ import (
 type emptyNetwork struct{}
 
 func (emptyNetwork) Send(uint64, []byte, ...[]byte) bool  { return false }
+func (emptyNetwork) DiscardQueues()                       {}
 func (emptyNetwork) Flush()                               {}
 func (emptyNetwork) SetPeers(map[uint64][]string, uint64) {}
 

@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -54,6 +55,17 @@ func getMajorityValue[T ~int64](view clusterView, getValue func(memberReport) (T
 	}
 	slices.SortFunc(values, compare)
 	return values[view.getMajority()-1]
+}
+
+// listProbedMembers returns the members other than ownID whose build exchanges probes.
+func (v clusterView) listProbedMembers(ownID uint64) (ids []uint64) {
+	for _, member := range v.Membership.Members {
+		report := v.reports[member.ID]
+		if member.ID != ownID && report.MaxClusterVersion.Has(clusterversion.Probes) && !report.isDisconnected {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
 }
 
 // listReplaceableFullVoters returns the full voters, unless those with space are too few to elect another leader.

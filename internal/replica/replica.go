@@ -61,6 +61,9 @@ type Config struct {
 	Policy mvcc.Policy
 	// HoldsClusterVersion keeps the cluster version from rising above clusterversion.Previous until it is finalized.
 	HoldsClusterVersion bool
+	// LeaderPriority and ReadCPUTime are those fields of consensus.Config.
+	LeaderPriority int32
+	ReadCPUTime    func() time.Duration
 
 	Directory         string
 	FS                vfs.FS
@@ -196,6 +199,8 @@ func (r *Replica) open() (err error) {
 		Random:            r.config.Random,
 		HeartbeatInterval: r.config.HeartbeatInterval,
 		ElectionTimeout:   r.config.ElectionTimeout,
+		LeaderPriority:    r.config.LeaderPriority,
+		ReadCPUTime:       r.config.ReadCPUTime,
 		RetainedLogBytes:  r.config.RetainedLogBytes,
 		Memory:            r.config.Memory,
 		Admission:         r.config.Admission,
@@ -265,6 +270,7 @@ func (r *Replica) Run(ctx context.Context) error {
 func (r *Replica) ResignLeadership() {
 	ctx, cancel := context.WithTimeout(context.Background(), r.config.ElectionTimeout)
 	defer cancel()
+	r.node.DeclineLeadership()
 	// Without a successor, the other members hold an election when the connections close.
 	_ = r.MoveLeader(ctx, 0)
 }

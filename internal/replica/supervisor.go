@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
+	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
@@ -86,7 +87,10 @@ func (r *Replica) Tick() {
 		state.lag.updateLag(view)
 		state.link.updateNeed(view, r.config.MemberID, &state.lag)
 	}
-	r.node.SetUnfitLeaders(state.lag.listUnfitLeaders(view, r.config.MemberID))
+	r.node.SetHealth(consensus.Health{
+		HasStarted: state.startup.isServing.Load(), IsServing: state.isServing(), IsLagging: state.lag.isLagging.Load(),
+		UnfitIDs: state.lag.listUnfitLeaders(view, r.config.MemberID), ProbedIDs: view.listProbedMembers(r.config.MemberID),
+	})
 	state.isQuorumStalled.Store(view.isQuorumStalled())
 	r.updateDivergence(view)
 	// A voter that waits for space refuses renewals.

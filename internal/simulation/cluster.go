@@ -23,6 +23,9 @@ var windowCounts = [...]int{0, 0, 0, 0, 1, 2, 4}
 // proxySeedInterval separates the seeds that have proxies.
 const proxySeedInterval = 3
 
+// prioritySeedInterval separates the seeds whose members have different leader priorities.
+const prioritySeedInterval = 4
+
 // disasterSeedInterval separates the seeds that call runDisaster in place of the independent faults.
 const disasterSeedInterval = 5
 
@@ -47,6 +50,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	c := newCluster(seed, trace)
 	c.windowCount = windowCounts[seed%uint64(len(windowCounts))]
 	c.assumesNoSnapshots = seed%noSnapshotsSeedInterval == noSnapshotsSeedInterval-1
+	c.hasPriorities = seed%prioritySeedInterval == 1
 	err := c.runScenario(func() {
 		voterCount := drawElement(&c.scheduler, []int{1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5})
 		isDisaster := seed%disasterSeedInterval == disasterSeedInterval-1
@@ -90,6 +94,7 @@ type settings struct {
 	windowCount                 int
 	// assumesNoSnapshots sets that option on all members, and leaves out the faults that it excludes.
 	assumesNoSnapshots bool
+	hasPriorities      bool
 }
 
 type cluster struct {
@@ -127,7 +132,9 @@ func newCluster(seed uint64, trace io.Writer) *cluster {
 		retainedLogBytes: 256 << c.random.IntN(10),
 		logSegmentBytes:  4 << 10,
 	}
-	c.network = network{cluster: c, blockCounts: map[link]int{}, arrivalTimes: map[link]time.Duration{}}
+	c.network = network{
+		cluster: c, blockCounts: map[link]int{}, discardCounts: map[link]int{}, arrivalTimes: map[link]time.Duration{},
+	}
 	c.history, c.workload = newHistory(c), workload{cluster: c}
 	return c
 }
@@ -251,6 +258,10 @@ func (c *cluster) observeStatus(m *member, status *consensus.Status) {
 			c.reportViolation("two processes of member %d lead term %d", m.id, status.Term)
 		}
 	}
+	if status.Verdict.ShedsClients && !m.shedsClients {
+		c.recordEvent("shedding", "member %d, for %v", m.id, status.Verdict.Cause)
+	}
+	m.shedsClients = status.Verdict.ShedsClients
 	if status.Membership.Index > c.membership.Index {
 		previousVoterCount := len(c.membership.ListVoterIDs())
 		c.adoptMembership(status.Membership)

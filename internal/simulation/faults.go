@@ -39,6 +39,7 @@ var faultKinds = []func(*cluster, *member){
 	(*cluster).rollBackDisk, (*cluster).rollBackInsideQuorum, (*cluster).eraseDisk, (*cluster).corruptDisk,
 	(*cluster).restoreCopyOfEarlierVoters, (*cluster).eraseLog, (*cluster).eraseLogTail,
 	(*cluster).changeMembership, (*cluster).disruptMembershipChange, (*cluster).replaceMember, (*cluster).transferLeadership,
+	(*cluster).slowDownMember,
 }
 
 // runRandomFaults enables a random subset of the faults, because some faults mask the bugs that others expose.

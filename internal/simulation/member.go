@@ -59,6 +59,11 @@ type member struct {
 	// applyStalledUntil delays the end of every apply step that starts before it.
 	applyStalledUntil time.Duration
 	clockOffset       time.Duration
+	// link describes each direction of each of the member's links.
+	link           linkCondition
+	leaderPriority int32
+	// shedsClients is that field of the last verdict.
+	shedsClients bool
 	// failingOperation, if set, fails once with an I/O error.
 	failingOperation memfs.Operation
 	// finishCrash runs when the disk reaches the crash that was scheduled on it.
@@ -87,6 +92,9 @@ type member struct {
 func (c *cluster) addMember() *member {
 	id := uint64(len(c.members) + 1)
 	m := &member{cluster: c, id: id, raftID: id, address: id, disk: memfs.New(c.random.Uint64()), systemDisk: memfs.New(c.random.Uint64())}
+	if c.hasPriorities {
+		m.leaderPriority = c.random.Int32N(3)
+	}
 	m.disk.SetClock(m)
 	m.disk.SetHook(m.interceptOperation)
 	c.members = append(c.members, m)
@@ -186,9 +194,10 @@ func (p *process) buildConfig(identity *bootstrap.Identity, directory string) re
 			return &observedEngine{Engine: engine, process: p}, nil
 		},
 		RetainedLogBytes: c.retainedLogBytes, LogSegmentBytes: c.logSegmentBytes,
-		Admission: watchConfig.Admission,
-		Watch:     watchConfig,
-		Random:    rand.New(rand.NewPCG(c.random.Uint64(), 0)),
+		LeaderPriority: m.leaderPriority,
+		Admission:      watchConfig.Admission,
+		Watch:          watchConfig,
+		Random:         rand.New(rand.NewPCG(c.random.Uint64(), 0)),
 	}
 }
 

@@ -20,9 +20,10 @@ var errUnreachable = errors.New("peer is unreachable")
 type link struct{ from, to uint64 }
 
 type network struct {
-	cluster      *cluster
-	blockCounts  map[link]int           // the number of partitions that cut each link
-	arrivalTimes map[link]time.Duration // no message that keeps its order arrives earlier
+	cluster       *cluster
+	blockCounts   map[link]int           // the number of partitions that cut each link
+	arrivalTimes  map[link]time.Duration // no message that keeps its order arrives earlier
+	discardCounts map[link]int           // the calls of discardMessages
 	// While unreliablePercent is set, that share of the messages is lost, another duplicated, and another delayed.
 	unreliablePercent int
 	// replaysMessages makes each new process receive duplicates of messages to its predecessors.
@@ -41,6 +42,21 @@ func (p *process) SetPeers(peerURLs map[uint64][]string, _ uint64) { p.peerURLs 
 // Flush implements consensus.Network. Send has already scheduled the delivery.
 func (*process) Flush() {}
 
+// DiscardQueues implements consensus.Network.
+func (p *process) DiscardQueues() {
+	c := p.member.cluster
+	for _, peer := range c.members {
+		c.network.discardMessages(link{p.member.address, peer.address})
+	}
+	c.network.closeConnections(p.member)
+}
+
+// discardMessages drops the messages of Send that are in transit on route.
+func (n *network) discardMessages(route link) {
+	delete(n.arrivalTimes, route)
+	n.discardCounts[route]++
+}
+
 // Send implements consensus.Network. As with the real transport, one of the two members must know the other.
 func (p *process) Send(to uint64, prefix []byte, payloads ...[]byte) bool {
 	c, message := p.member.cluster, slices.Concat(prefix, slices.Concat(payloads...))
@@ -54,9 +70,10 @@ func (p *process) Send(to uint64, prefix []byte, payloads ...[]byte) bool {
 		// The transport may or may not have noticed yet.
 		return c.drawPercent(50)
 	}
-	from := p.raftID
+	n.applyConditions(route, message)
+	from, discardCount := p.raftID, n.discardCounts[route]
 	deliver := func(receiver *process) {
-		if receiver.raftID == to {
+		if receiver.raftID == to && n.discardCounts[route] == discardCount {
 			readBuffer := slices.Clone(message)
 			receiver.replica.Receive(from, [][]byte{readBuffer})
 			clear(readBuffer) // The transport reuses it.

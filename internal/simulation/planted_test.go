@@ -53,7 +53,7 @@ var randomlyCaughtBugs = []plantedBug{
 			o.state.advance(`},
 	}, "answered a write with"},
 	{"skipping ReadIndex", []edit{
-		{"consensus/read.go", "n.raft.ReadIndex(roundContext)", "n.reads.ConfirmRound(n.term, raft.ReadState{Index: n.commitIndex, RequestCtx: roundContext})"},
+		{"consensus/read.go", "n.raft.ReadIndex(roundContext)", "n.reads.ConfirmRound(n.now, n.term, raft.ReadState{Index: n.commitIndex, RequestCtx: roundContext})"},
 	}, "stale answer"},
 	{"dropping an event at the switch from history to live", []edit{
 		{"watch/watcher.go", "w.nextRevision <= max(", "w.nextRevision < max("},
@@ -152,7 +152,9 @@ var scriptedBugs = []plantedBug{
 		{"consensus/reconfigure.go", "n.commitIndex == lead.absence.GetCommitIndex()", "false"},
 	}, "no progress"},
 	{"StalledLogReadDoesNotBlockLeader", []edit{readLogUnderMutex}, "read its log under the mutex"},
-	{"StalledLogReadDoesNotBlockLeader", []edit{{"consensus/leader.go", "n.logRead.isBusy && ", "false && "}}, "no progress"},
+	{"StalledLogReadDoesNotBlockLeader", []edit{
+		{"consensus/outlier/transfer.go", " || leader.ReadDuration >= timeout", ""},
+	}, "no progress"},
 	{"StalledLogReadDoesNotBlockFollower", []edit{readLogUnderMutex}, "read its log under the mutex"},
 	{"WaitNamesStalledVoter", []edit{{"consensus/recovery.go", "n.getLogStall() > 0", "false"}}, "until the wait names"},
 	{"StalledMemberCountsForNoChange", []edit{
@@ -181,7 +183,7 @@ var scriptedBugs = []plantedBug{
 	}, "has commit time"},
 	{"SlowClockInBareMajorityBackdatesNoWrite", []edit{
 		{"consensus/clocksync/tracker.go", "isWrong: isWrong", "isWrong: isWrong && false"},
-	}, "before its request"},
+	}, "(before its request|although all clocks are right)"},
 	{"ElectionOutlastsSlowSyncs", []edit{{"consensus/append.go", "n.now + min(2*", "n.now + min(0*"}}, "until a leader is elected"},
 	{"ElectionOutlastsSlowSyncsOfOneVoter", []edit{
 		{"consensus/intercept.go", "n.election.RecordLateVote(n.now - n.appends.voteTime)", ""},
@@ -270,7 +272,7 @@ var scriptedBugs = []plantedBug{
 		{"replica/lag.go", "hasSuccessor := false", "hasSuccessor := true"},
 	}, "finds no successor"},
 	{"FailedTransferIsRepeatedAfterDelay", []edit{
-		{"consensus/leader.go", " || n.now < n.leadership.transferRetryTime", ""},
+		{"consensus/outlier/transfer.go", " || leader.Now < state.retryTime", ""},
 	}, "the last transfer attempt"},
 	{"BareMajorityKeepsLeaderWhileFollowerStalls", []edit{
 		{"consensus/election/detector.go", " || isBareMajority", " || isBareMajority && false"},
@@ -281,6 +283,10 @@ var scriptedBugs = []plantedBug{
 	{"FailoverAfterLateMessages", []edit{
 		{"consensus/election/detector.go", "d.isStarved(now) && ", ""},
 	}, "a write stalled"},
+	{"SlowLeaderIsReplaced", []edit{{"consensus/outlier.go", "n.takeOverLeadership()", ""}}, "still leads"},
+	{"SheddingLeavesServingMajority", []edit{
+		{"consensus/outlier/judge.go", " && len(availableIDs) >= j.getMajority()", ""},
+	}, "shed their clients"},
 	{"PauseOfAllMembersKeepsLeader", []edit{
 		{"consensus/election/detector.go", "d.contactTime = min(now, d.contactTime+delay)", ""},
 	}, "expected the leader of term"},

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 )
 
 const scenarioSeedCount = 8
@@ -27,8 +26,12 @@ func listMembersLeaderFirst(c *cluster) []*member {
 
 // runFoundingScenario starts scenario together with the founders. The usual checks and the recovery check apply.
 func runFoundingScenario(t *testing.T, memberCount int, scenario func(c *cluster)) {
+	runScenarioSeeds(t, scenarioSeedCount, memberCount, scenario)
+}
+
+func runScenarioSeeds(t *testing.T, seedCount uint64, memberCount int, scenario func(c *cluster)) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+scenarioSeedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seedCount; seed++ {
 		c := newCluster(seed, getTraceWriter())
 		err := c.runScenario(func() {
 			c.foundCluster(memberCount)
@@ -143,14 +146,12 @@ func freezeMember(m *member, duration time.Duration) {
 // holdMessages withholds the Raft messages that match. The returned function ends that, and sends those for which
 // shouldSend returns true.
 func holdMessages(c *cluster, matches func(*raftpb.Message) bool) (release func(shouldSend func(*raftpb.Message) bool)) {
-	// These are specified in docs/formats/consensus.md.
-	const raftKind, headerBytes = 1, 9
 	var messages []*raftpb.Message
 	var sendActions []func()
 	isReleased := false
 	c.network.interceptors = append(c.network.interceptors, func(encoded []byte, send func()) bool {
-		message := new(raftpb.Message)
-		if isReleased || encoded[0] != raftKind || proto.Unmarshal(encoded[headerBytes:], message) != nil || !matches(message) {
+		message := decodeRaftMessage(encoded)
+		if isReleased || message == nil || !matches(message) {
 			return false
 		}
 		messages, sendActions = append(messages, message), append(sendActions, send)

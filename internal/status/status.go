@@ -74,6 +74,10 @@ type Status struct {
 	NeedsLink bool
 	// IsHashUnconfirmed reports that the voters' states differ, and that no majority confirms this member's.
 	IsHashUnconfirmed bool
+	// SlowCause is empty unless the member is much slower than a majority.
+	SlowCause string
+	// ShedsClients asks clients with other endpoints to leave.
+	ShedsClients bool
 	// Problems describes conditions that need attention, other than a missing leader and alarms.
 	Problems []string
 }

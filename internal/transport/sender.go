@@ -70,6 +70,16 @@ func (s *sender) setLink(current *link) {
 	s.transport.metrics.activePeers.WithLabelValues(types.ID(s.id).String()).Set(activeValue)
 }
 
+func (s *sender) resetConnection() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current := s.link; current != nil {
+		// Both fail only if the connection is closed already.
+		_ = current.socket.SetLinger(0)
+		go current.socket.Close() // Close waits for a write in progress.
+	}
+}
+
 func (s *sender) keepConnected(ctx context.Context) {
 	var lastLogTime time.Time
 	var wasRefused bool

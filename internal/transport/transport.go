@@ -121,6 +121,16 @@ func (t *Transport) Flush() {
 	}
 }
 
+// DiscardQueues resets the outbound connections, which drops their unsent messages, also those in the kernel. It does not
+// block.
+func (t *Transport) DiscardQueues() {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, sender := range t.senders {
+		sender.resetConnection()
+	}
+}
+
 // SetPeers replaces the peers by those at appliedIndex, ignoring this member's own id. An established connection
 // outlives a change of URLs, unless its sender's id was tentative.
 func (t *Transport) SetPeers(peerURLs map[uint64][]string, appliedIndex uint64) {

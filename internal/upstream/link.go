@@ -48,7 +48,7 @@ type Config struct {
 	// ClusterID, if zero, becomes that of most endpoints.
 	ClusterID uint64
 	// Probation is the least time for which the preferred endpoint must answer before the link returns to it. With zero, a
-	// link changes its endpoint only after a failure.
+	// link changes its endpoint only after a failure, or if its server is slow.
 	Probation time.Duration
 	// MaxUnsentBytes raises the limit on the commands of ExecuteTxn that wait for a congested connection.
 	MaxUnsentBytes int

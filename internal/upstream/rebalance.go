@@ -3,48 +3,103 @@ package upstream
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"sync/atomic"
 	"time"
 )
 
 // DefaultProbation is the Config.Probation of a proxy. It exceeds the time in which a restarted member fails again.
 const DefaultProbation = 10 * silenceTimeout
 
-var errPreferredEndpointReturned = errors.New("the preferred endpoint is available again")
+var (
+	// errServerReplaced ends a session whose server works, and so completes its calls.
+	errServerReplaced            = errors.New("another server is better")
+	errPreferredEndpointReturned = fmt.Errorf("%w: the preferred endpoint is available again", errServerReplaced)
+	errServerSlow                = fmt.Errorf("%w: this one is slow", errServerReplaced)
+)
 
 // getPreferredEndpoint returns the same random element of endpoints for the life of the link.
 func (l *Link) getPreferredEndpoint(endpoints []url.URL) url.URL {
 	return endpoints[l.preference%len(endpoints)]
 }
 
-// useSession returns when session, or the preferred one that has replaced it, has failed. Without that replacement,
-// a rolling restart would leave most links on the member that restarted first.
+// useSession returns when session, or a better one that has replaced it, has failed.
 func (l *Link) useSession(ctx context.Context, session *Session) {
-	ready, stop := context.WithCancel(ctx)
-	preferred := make(chan *Session, 1)
-	go func() {
-		next := l.waitForPreferredSession(ctx, ready.Done(), session)
-		if next != nil {
-			stop()
+	for session != nil {
+		session = l.replaceWhenOutranked(ctx, session)
+	}
+}
+
+// replaceWhenOutranked returns the session that has replaced current, or nil once current has failed. Without the return
+// to the preferred endpoint, a rolling restart would leave most links on the member that restarted first.
+func (l *Link) replaceWhenOutranked(ctx context.Context, current *Session) *Session {
+	searching, stop := context.WithCancel(ctx)
+	defer stop()
+	var replacement atomic.Pointer[Session]
+	var isPreferred atomic.Bool
+	// A failover must not wait for a connection attempt, so a search that ends late discards its own result.
+	offerSession := func(candidate *Session, isFromPreferred bool) {
+		if candidate == nil || !replacement.CompareAndSwap(nil, candidate) {
+			candidate.discard()
+			return
 		}
-		preferred <- next
-	}()
-	waitForFailure(session, ready.Done())
-	if ready.Err() == nil {
-		// A failover must not wait for a connection attempt.
+		isPreferred.Store(isFromPreferred)
 		stop()
-		go func() { (<-preferred).discard() }()
-		return
 	}
-	stop()
-	next := <-preferred
-	if next != nil {
-		session.endSession(errPreferredEndpointReturned)
+	go func() { offerSession(l.waitForPreferredSession(ctx, searching.Done(), current), true) }()
+	go func() { offerSession(l.waitForFasterSession(ctx, searching.Done(), current), false) }()
+	waitForFailure(current, searching.Done())
+	next := replacement.Swap(current)
+	if next == nil {
+		return nil
+	}
+	<-searching.Done()
+	if isPreferred.Load() {
+		current.endSession(errPreferredEndpointReturned)
 		l.returnCount.Inc()
-		l.replaceSession(next)
-		waitForFailure(next, nil)
+	} else {
+		current.endSession(errServerSlow)
 	}
+	l.replaceSession(next)
+	return next
+}
+
+// waitForFasterSession returns a session with another endpoint once the server of current is slow, or nil once stop is
+// closed.
+func (l *Link) waitForFasterSession(ctx context.Context, stop <-chan struct{}, current *Session) *Session {
+	for delay := attemptInterval; ; {
+		select {
+		case <-stop:
+			return nil
+		case <-time.After(delay):
+		}
+		if delay = attemptInterval; !current.isSlow() {
+			continue
+		}
+		endpoints := l.config.ListEndpoints()
+		for _, index := range rand.Perm(len(endpoints)) {
+			if endpoints[index] == current.endpoint {
+				continue
+			}
+			candidate, _ := l.openSession(ctx, endpoints[index]) // After an error, candidate is nil and has no leader.
+			if candidate.canReplace(current) && candidate.waitForFirstBarrier() == nil {
+				return candidate
+			}
+			candidate.discard()
+		}
+		delay = silenceTimeout
+	}
+}
+
+func (s *Session) isSlow() bool { return s.state.Load().GetIsSlow() }
+
+// canReplace reports whether s, which may be nil, is worth leaving a working session for. A server with more hops may be
+// a proxy that uses this one.
+func (s *Session) canReplace(current *Session) bool {
+	return s.canServe() && !s.isSlow() && !s.isLaggingProxy() && s.getClusterID() == current.getClusterID() &&
+		s.state.Load().GetHopCount() <= current.state.Load().GetHopCount()
 }
 
 // waitForPreferredSession returns a session with the preferred endpoint that has stayed open for the probation, or nil
@@ -61,9 +116,7 @@ func (l *Link) waitForPreferredSession(ctx context.Context, stop <-chan struct{}
 			return nil
 		case <-time.After(l.config.Probation + rand.N(l.config.Probation)):
 		}
-		// A server with more hops may be a proxy that uses this one.
-		if candidate.canServe() && !candidate.isLaggingProxy() && candidate.getClusterID() == current.getClusterID() &&
-			candidate.state.Load().GetHopCount() <= current.state.Load().GetHopCount() {
+		if candidate.canReplace(current) {
 			return candidate
 		}
 		candidate.discard()

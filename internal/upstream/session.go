@@ -134,7 +134,7 @@ func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, err
 func (s *Session) drainConnection(ctx context.Context) {
 	// A server that has refused a write still completes its other calls.
 	cause := context.Cause(s.Context)
-	hasFailed := !errors.Is(cause, errPreferredEndpointReturned) && !errors.Is(cause, memberstatus.ErrWriteNotSent)
+	hasFailed := !errors.Is(cause, errServerReplaced) && !errors.Is(cause, memberstatus.ErrWriteNotSent)
 	for isDrained := false; !isDrained; {
 		select {
 		case <-time.After(drainTimeout):

@@ -44,6 +44,7 @@ var faultsByAlert = map[string]seriesValues{
 	"RevstoreMemberFileFailing":     {"revstore_member_file_failing{}": "1x40"},
 	"RevstoreMemberNotServing":      {"revstore_serving{}": "0x40"},
 	"RevstoreMemberProblem":         {"revstore_problems{}": "1x40"},
+	"RevstoreMemberSlow":            {`revstore_member_slow{cause="cpu"}`: "1x40"},
 	"RevstorePeerUnreachable":       {"etcd_network_active_peers{}": "0x40"},
 	"RevstoreFrequentLeaderChanges": {"etcd_server_leader_changes_seen_total{}": "0+1x40"},
 	"RevstoreProposalsFailing":      {"etcd_server_proposals_failed_total{}": "0+120x40"},

@@ -195,6 +195,8 @@ func (m *member) SetPeers(map[uint64][]string, uint64) {}
 
 func (*member) Flush() {}
 
+func (*member) DiscardQueues() {}
+
 // fetchProvider is the snapshot.Provider of one call of FetchSnapshot.
 type fetchProvider struct {
 	source    *member

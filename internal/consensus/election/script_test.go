@@ -2,6 +2,7 @@ package election
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,7 +20,7 @@ func newScriptHandler() func(scripttest.Command) any {
 		case "set-leader":
 			timer.SetLeader(c.Now, c.GetNumber("id"), voterIDs)
 		case "set-unfit":
-			timer.SetUnfitIDs(c.GetNumbers("ids"))
+			timer.SetReluctant(slices.Contains(c.GetNumbers("ids"), timer.config.MemberID))
 		case "postpone":
 			timer.PostponeCampaign(c.Now)
 		case "is-campaign-due":

@@ -35,9 +35,8 @@ type Timer struct {
 	// backoff is the base delay after a campaign or a vote. It doubles until a leader is known.
 	backoff time.Duration
 	// voteDelay is the longest time that a late vote has taken since the last leader was lost.
-	voteDelay time.Duration
-	// unfitIDs are the members that would be poor leaders.
-	unfitIDs []uint64
+	voteDelay   time.Duration
+	isReluctant bool
 }
 
 // NewTimer returns the Timer of a member that starts at now, without a leader.
@@ -45,11 +44,8 @@ func NewTimer(config Config, now time.Duration) *Timer {
 	return &Timer{config: config, leaderlessSince: now}
 }
 
-// SetUnfitIDs names the members that should not lead. If this member is one, it campaigns only after the others.
-func (t *Timer) SetUnfitIDs(ids []uint64) { t.unfitIDs = ids }
-
-// IsUnfit reports whether id was passed to SetUnfitIDs.
-func (t *Timer) IsUnfit(id uint64) bool { return slices.Contains(t.unfitIDs, id) }
+// SetReluctant sets whether this member would be a poor leader, and so campaigns only after the others.
+func (t *Timer) SetReluctant(isReluctant bool) { t.isReluctant = isReluctant }
 
 // SetLeader records a change of the leader. leaderID is zero if it was lost. voterIDs is sorted.
 func (t *Timer) SetLeader(now time.Duration, leaderID uint64, voterIDs []uint64) {
@@ -87,7 +83,7 @@ func (t *Timer) GetCampaignTime() time.Duration { return t.campaignTime }
 // IsCampaignDue reports whether this member should campaign, provided that it is a trusted voter.
 func (t *Timer) IsCampaignDue(now time.Duration) bool {
 	return t.leaderID == 0 && now >= t.campaignTime &&
-		(!t.IsUnfit(t.config.MemberID) || now-t.leaderlessSince >= t.config.ElectionTimeout)
+		(!t.isReluctant || now-t.leaderlessSince >= t.config.ElectionTimeout)
 }
 
 // PostponeCampaign gives the campaign that this member started or voted for the time to finish.

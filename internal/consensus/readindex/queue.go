@@ -17,13 +17,20 @@ const (
 	maxPendingReadCount = 65536
 	// A context holds the process id and the round number.
 	roundContextBytes = 8 + 8
+	// While a round is in flight, the next starts after 1/roundsPerRoundTrip of the last round's duration, and at least
+	// minRoundInterval. So a nearby leader gets no more rounds than without pipelining.
+	roundsPerRoundTrip = 16
+	minRoundInterval   = 2 * time.Millisecond
+	// maxUnansweredCount bounds the rounds that a stalled link or leader accumulates.
+	maxUnansweredCount = 2 * roundsPerRoundTrip
 )
 
 type read struct {
 	callback  func(error)
 	startTime time.Duration
-	// firstRound is the number of the first round that the read has joined since the leader last changed.
+	// firstRound is the number of the first round that the read has joined since the leader last changed, at joinTime.
 	firstRound uint64
+	joinTime   time.Duration
 	// required is the read index with the term of the leader that confirmed it.
 	required logentry.Position
 }
@@ -41,6 +48,9 @@ type Queue struct {
 	isAwaitingAnswer bool
 	roundCount       uint64
 	roundStartTime   time.Duration
+	// answeredRound is the highest that was answered or abandoned. roundDuration is that of the last answered one.
+	answeredRound uint64
+	roundDuration time.Duration
 	// retryInterval doubles while rounds time out.
 	retryInterval time.Duration
 }
@@ -59,23 +69,28 @@ func (q *Queue) AddRead(now time.Duration, callback func(error)) error {
 	return nil
 }
 
-// StartRound returns the context of a new round, or nil if no read waits or a round is in flight.
+// StartRound returns the context of a new round, or nil if none is due.
 func (q *Queue) StartRound(now time.Duration) []byte {
-	if len(q.waiting)+len(q.inRound) == 0 || q.isAwaitingAnswer {
+	if len(q.waiting)+len(q.inRound) == 0 || q.isAwaitingAnswer && !q.canPipelineRound(now) {
 		return nil
 	}
 	q.roundCount++
 	q.isAwaitingAnswer, q.roundStartTime = true, now
 	for _, pending := range q.waiting {
-		pending.firstRound = q.roundCount
+		pending.firstRound, pending.joinTime = q.roundCount, now
 	}
 	q.inRound, q.waiting = append(q.inRound, q.waiting...), nil
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, q.processID), q.roundCount)
 }
 
+func (q *Queue) canPipelineRound(now time.Duration) bool {
+	return len(q.waiting) > 0 && q.roundCount-q.answeredRound < maxUnansweredCount &&
+		now-q.roundStartTime >= max(minRoundInterval, q.roundDuration/roundsPerRoundTrip)
+}
+
 // ConfirmRound takes the answer of the leader of term, also to a round that has since been repeated. On a congested link
 // every answer comes after the repetition.
-func (q *Queue) ConfirmRound(term uint64, readState raft.ReadState) {
+func (q *Queue) ConfirmRound(now time.Duration, term uint64, readState raft.ReadState) {
 	roundContext := readState.RequestCtx
 	if len(roundContext) != roundContextBytes || binary.LittleEndian.Uint64(roundContext) != q.processID {
 		return
@@ -83,6 +98,9 @@ func (q *Queue) ConfirmRound(term uint64, readState raft.ReadState) {
 	round, count := binary.LittleEndian.Uint64(roundContext[8:]), 0
 	for ; count < len(q.inRound) && q.inRound[count].firstRound <= round; count++ {
 		q.inRound[count].required = logentry.Position{Term: term, Index: readState.Index}
+	}
+	if count > 0 {
+		q.answeredRound, q.roundDuration = round, now-q.inRound[count-1].joinTime
 	}
 	q.confirmed = append(q.confirmed, q.inRound[:count]...)
 	q.inRound = slices.Delete(q.inRound, 0, count)
@@ -120,7 +138,7 @@ func (q *Queue) completeReads() {
 // AbandonRound moves the reads of the rounds in flight to the next round, after a change of the leader or the term.
 func (q *Queue) AbandonRound() {
 	q.waiting = append(q.inRound, q.waiting...)
-	q.inRound, q.isAwaitingAnswer = nil, false
+	q.inRound, q.isAwaitingAnswer, q.answeredRound, q.roundDuration = nil, false, q.roundCount, 0
 }
 
 // failMatching completes every read for which getError returns an error.

@@ -14,7 +14,7 @@ import (
 // confirmRead runs a round of one read, which the leader of required.Term answers with required.Index.
 func confirmRead(t *testing.T, queue *Queue, required logentry.Position, callback func(error)) {
 	require.NoError(t, queue.AddRead(0, callback))
-	queue.ConfirmRound(required.Term, raft.ReadState{Index: required.Index, RequestCtx: queue.StartRound(0)})
+	queue.ConfirmRound(0, required.Term, raft.ReadState{Index: required.Index, RequestCtx: queue.StartRound(0)})
 }
 
 func TestReadsCompleteOnceTheirIndexAndTermAreApplied(t *testing.T) {
@@ -68,17 +68,42 @@ func TestLateAnswerConfirmsOnlyReadsThatPrecededItsRound(t *testing.T) {
 	}
 	otherProcess := NewQueue(election.Config{}, 8)
 	require.NoError(t, otherProcess.AddRead(0, nil))
-	queue.ConfirmRound(0, raft.ReadState{RequestCtx: otherProcess.StartRound(0)})
+	queue.ConfirmRound(0, 0, raft.ReadState{RequestCtx: otherProcess.StartRound(0)})
 	require.Empty(t, completed)
 	for _, round := range []int{1, 0, 1} {
-		queue.ConfirmRound(0, raft.ReadState{RequestCtx: roundContexts[round]})
+		queue.ConfirmRound(0, 0, raft.ReadState{RequestCtx: roundContexts[round]})
 		require.Equal(t, []int{0, 1}, completed)
 	}
 
 	queue.AbandonRound()
 	nextContext := queue.StartRound(4 * time.Second)
-	queue.ConfirmRound(0, raft.ReadState{RequestCtx: roundContexts[3]})
+	queue.ConfirmRound(0, 0, raft.ReadState{RequestCtx: roundContexts[3]})
 	require.Equal(t, []int{0, 1}, completed)
-	queue.ConfirmRound(0, raft.ReadState{RequestCtx: nextContext})
+	queue.ConfirmRound(0, 0, raft.ReadState{RequestCtx: nextContext})
 	require.Equal(t, []int{0, 1, 2, 3}, completed)
+}
+
+func TestRoundsArePipelinedUpToLimit(t *testing.T) {
+	const roundTrip = 80 * time.Millisecond
+	queue := NewQueue(election.Config{}, 7)
+	var maxLatency, now time.Duration
+	answers := map[time.Duration][]byte{}
+	for ; now < time.Second; now += time.Millisecond {
+		if answers[now] != nil {
+			queue.ConfirmRound(now, 0, raft.ReadState{RequestCtx: answers[now]})
+		}
+		startTime := now
+		require.NoError(t, queue.AddRead(now, func(error) {
+			if startTime > 2*roundTrip {
+				maxLatency = max(maxLatency, now-startTime)
+			}
+		}))
+		answers[now+roundTrip] = queue.StartRound(now)
+	}
+	require.InDelta(t, roundTrip, maxLatency, float64(roundTrip/roundsPerRoundTrip))
+	for ; now < 2*time.Second; now += time.Millisecond {
+		require.NoError(t, queue.AddRead(now, nil))
+		queue.StartRound(now)
+	}
+	require.EqualValues(t, maxUnansweredCount, queue.roundCount-queue.answeredRound)
 }

@@ -1,0 +1,126 @@
+package outlier
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// candidacyDelay lets the candidates hear of each other, so that only one campaigns.
+	candidacyDelay = 2 * activeProbeInterval
+	// campaignRetryDelay separates the campaigns of one member.
+	campaignRetryDelay = 2 * time.Second
+	// After a takeover, the former leader's queues have confirmationDelay to drain before its delays count as evidence.
+	confirmationDelay = 2 * time.Second
+	// Without such evidence, the next takeover needs a leader that has been healthy for a backoff between these bounds, or
+	// maxTakeoverBackoff in any state.
+	minTakeoverBackoff = 4 * time.Second
+	maxTakeoverBackoff = 10 * time.Minute
+)
+
+// takeoverState limits the replacements of slow leaders. Only the leader's links carry the log, so nothing but a trial
+// tells a slow leader from a load that would fill the links of any. A takeover is confirmed if the former leader is an
+// outlier as a follower too, and the new one is healthy. Until then
+// its supporters, who are a majority, support no other.
+type takeoverState struct {
+	// This member last supported a takeover from suspectID at supportTime.
+	suspectID   uint64
+	supportTime time.Duration
+	// candidacyTime is the last evaluation without a majority for this member, and campaignTime its last campaign.
+	candidacyTime, campaignTime time.Duration
+
+	// formerLeaderID is zero unless the takeover at changeTime is unconfirmed.
+	formerLeaderID      uint64
+	changeTime, backoff time.Duration
+	// unhealthyTime is the last evaluation at which the leader was missing, or not clearly healthy.
+	unhealthyTime time.Duration
+	// accusationEndTime follows the last evaluation at which a majority found this member a slow leader.
+	accusationEndTime time.Duration
+}
+
+// isAccused reports whether a majority finds member id a slow leader.
+func (j *Judge) isAccused(id uint64) bool {
+	accuserIDs := j.listVoters(func(r *Report) bool { return r.FindsLeaderSlow && r.LeaderID == id })
+	return len(accuserIDs) >= j.getMajority()
+}
+
+// HasFullLinks reports whether a majority finds this member a slow leader, and pauses do not explain that.
+func (j *Judge) HasFullLinks() bool {
+	return j.isAccused(j.config.MemberID) && j.pauses.typical < minOutlierDelay
+}
+
+// getLeaderSlowness returns the leader's delay in percent of the threshold for a replacement by candidate, or zero.
+func (j *Judge) getLeaderSlowness(candidate *Report) int64 {
+	leader := j.findPeer(j.member.LeaderID)
+	if leader == nil || leader.report.IsLoaded || candidate.LeaderID != j.member.LeaderID || candidate.LeaderDelay == 0 ||
+		!candidate.CanLead || candidate.Cause != CauseNone {
+		return 0
+	}
+	delay := leader.roundTrips.typical
+	if candidate.Priority < leader.report.Priority {
+		delay = leader.getQueueingDelay() // The operator has accepted the distance.
+	}
+	return int64(100 * max(delay, leader.report.Pause) / getThreshold(candidate.LeaderDelay))
+}
+
+func (j *Judge) evaluateLeader() (mustCampaign bool) {
+	state, report, leaderID := &j.takeover, &j.report, j.member.LeaderID
+	var slowness int64
+	for _, id := range j.member.VoterIDs {
+		if candidate := j.findReport(id); candidate != nil && id != leaderID {
+			slowness = max(slowness, j.getLeaderSlowness(candidate))
+		}
+	}
+	report.FindsLeaderSlow = slowness > 100
+	if j.isAccused(j.config.MemberID) {
+		state.accusationEndTime = j.now + campaignRetryDelay
+	}
+	if leaderID == 0 || slowness > 50 || j.now < state.accusationEndTime {
+		state.unhealthyTime = j.now
+	}
+	j.updateConfirmation()
+	report.SupportsTakeover = report.FindsLeaderSlow && state.formerLeaderID == 0
+	report.IsCandidate = report.SupportsTakeover && j.getLeaderSlowness(report) > 100
+	if report.SupportsTakeover {
+		state.suspectID, state.supportTime = leaderID, j.now
+	}
+	if !report.IsCandidate || !j.isChosenCandidate() {
+		state.candidacyTime = j.now
+	}
+	if j.now-state.candidacyTime < candidacyDelay || j.now-state.campaignTime < campaignRetryDelay {
+		return false
+	}
+	state.campaignTime = j.now
+	return true
+}
+
+// isChosenCandidate reports whether a majority supports a takeover, and this is the first candidate by priority and id.
+func (j *Judge) isChosenCandidate() bool {
+	supporterIDs := j.listVoters(func(r *Report) bool { return r.SupportsTakeover && r.LeaderID == j.member.LeaderID })
+	return len(supporterIDs) >= j.getMajority() && !slices.ContainsFunc(supporterIDs, func(id uint64) bool {
+		other := j.findReport(id)
+		return other.IsCandidate && cmp.Or(cmp.Compare(j.config.Priority, other.Priority), cmp.Compare(id, j.config.MemberID)) < 0
+	})
+}
+
+func (j *Judge) updateConfirmation() {
+	state, leaderID := &j.takeover, j.member.LeaderID
+	if leaderID != 0 && state.suspectID != 0 && leaderID != state.suspectID {
+		if j.now-state.supportTime <= campaignRetryDelay {
+			isRepeated := j.now-state.changeTime < maxTakeoverBackoff
+			state.backoff = getNextBackoff(state.backoff, isRepeated, minTakeoverBackoff, maxTakeoverBackoff)
+			state.formerLeaderID, state.changeTime, state.unhealthyTime = state.suspectID, j.now, j.now
+		}
+		state.suspectID = 0
+	}
+	if state.formerLeaderID == 0 || j.now-state.changeTime < confirmationDelay {
+		return
+	}
+	switch former := j.findReport(state.formerLeaderID); {
+	case (former == nil || former.IsOutlier) && j.now-state.unhealthyTime >= confirmationDelay/2:
+		state.formerLeaderID, state.backoff = 0, 0
+	case j.now-state.unhealthyTime >= state.backoff || j.now-state.changeTime >= maxTakeoverBackoff:
+		state.formerLeaderID = 0
+	}
+}

@@ -1,0 +1,154 @@
+package grpcserver
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/maphash"
+	"time"
+)
+
+const (
+	// retryTimeout is the time that a client gets for a retry after it has read a refusal. clientv3 waits up to 28 ms.
+	retryTimeout = 80 * time.Millisecond
+	// minRefusalTimeout is the remaining time that a call needs for a refusal.
+	minRefusalTimeout = 500 * time.Millisecond
+)
+
+// Two pings enclose retryTimeout, because a timer alone would also count the pauses of the server and the stalls of the
+// network. Their payload is one of these tags and the id of the refused stream.
+const (
+	refusalPingTag uint32 = 0x73686401 + iota
+	departurePingTag
+)
+
+var requestSeed = maphash.MakeSeed()
+
+// ShedConfig lets a slow server move the clients that have other endpoints, and keep those that have none.
+//
+// Nothing that a client sends names its endpoints. So the server refuses its calls, and observes whether the retries
+// return. If they do not, it drains the connection and delays the handshake of the next one, which keeps the server out
+// of the client's round robin. See journal/shedding-clients.md.
+type ShedConfig struct {
+	// GetEpoch, if not nil, runs for each call. It returns zero unless the server sheds its clients. Each other value
+	// discards what the server knows of their endpoints.
+	GetEpoch func() uint64
+	// Clients that send metadata with ClientKey repeat a call of Methods after Error, on their next endpoint.
+	Methods   []string
+	ClientKey string
+	Error     error
+}
+
+func (s *Server) getShedEpoch() uint64 {
+	if s.config.Shed.GetEpoch == nil {
+		return 0
+	}
+	return s.config.Shed.GetEpoch()
+}
+
+// findTrial returns nil unless the server sheds its clients, and the call is one that its client would repeat.
+func (s *Stream) findTrial() *endpointTrial {
+	c := s.connection
+	if !s.method.isShed {
+		return nil
+	}
+	epoch := c.server.getShedEpoch()
+	if epoch == 0 {
+		c.trial = nil
+		return nil
+	}
+	if c.socket.IsFromMember || c.socket.IsFromGateway || s.HasMetadata(SharedConnectionKey) ||
+		!s.HasMetadata(c.server.config.Shed.ClientKey) {
+		return nil
+	}
+	if c.trial == nil || c.trial.epoch != epoch {
+		c.trial = newEndpointTrial(epoch)
+	}
+	return c.trial
+}
+
+// isOnTrial reports whether shedCall must see the call before any other refusal, which its client would not repeat.
+func (s *Stream) isOnTrial() bool {
+	trial := s.findTrial()
+	return trial != nil && trial.result != lacksOtherEndpoints
+}
+
+// shedCall reports whether the call must fail with ShedConfig.Error. request is nil for a stream.
+func (s *Stream) shedCall(request []byte) (isRefused bool) {
+	c, trial := s.connection, s.findTrial()
+	if trial == nil || len(request) > smallMessageBytes {
+		return false
+	}
+	isRefused, isSample := trial.handleCall(trialCall{
+		key: requestKey{s.method, maphash.Bytes(requestSeed, request)}, streamID: s.id,
+		isUnary: s.method.handleUnary != nil, canRetry: s.deadline.IsZero() || time.Until(s.deadline) >= minRefusalTimeout,
+	})
+	if isSample {
+		c.sendTrialPing(refusalPingTag, s.id)
+	}
+	if isRefused {
+		c.server.metrics.shedCalls.Inc()
+	} else {
+		s.admittedEpoch = trial.epoch
+	}
+	return isRefused
+}
+
+// MustMove reports whether the handler of a stream must end it, so that its client can resume it on another endpoint.
+func (s *Stream) MustMove() bool {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	trial := s.findTrial()
+	return trial != nil && (trial.result == hasOtherEndpoints || trial.result == isUndecided && s.admittedEpoch != trial.epoch)
+}
+
+// recordEarlyFailure is called for a call that fails before it has a handler.
+func (s *Stream) recordEarlyFailure(err error) {
+	if c := s.connection; c.trial != nil && !errors.Is(err, c.server.config.Shed.Error) {
+		c.trial.samples = nil // The call may have been a retry.
+	}
+}
+
+func (c *connection) sendTrialPing(tag, streamID uint32) {
+	var payload [8]byte
+	binary.BigEndian.PutUint32(payload[:], tag)
+	binary.BigEndian.PutUint32(payload[4:], streamID)
+	_ = c.framer.WritePing(false, payload)
+}
+
+// handleTrialPing takes the acknowledgement of any ping.
+func (c *connection) handleTrialPing(payload [8]byte) {
+	tag, streamID := binary.BigEndian.Uint32(payload[:]), binary.BigEndian.Uint32(payload[4:])
+	trial := c.trial
+	sample := trial.findSample(streamID)
+	if sample == nil || sample.awaitedTag != tag || c.state != stateOpen {
+		return
+	}
+	if tag == refusalPingTag || c.hasDelayedCall(sample.lastStreamID) {
+		sample.awaitedTag = 0
+		time.AfterFunc(retryTimeout, func() {
+			c.mutex.Lock()
+			defer c.flushAndUnlock()
+			sample.awaitedTag, sample.lastStreamID = departurePingTag, c.lastStreamID
+			if c.state == stateOpen {
+				c.sendTrialPing(departurePingTag, streamID)
+			}
+		})
+		return
+	}
+	trial.recordDeparture(sample)
+	if trial.result == hasOtherEndpoints && trial.epoch == c.server.getShedEpoch() {
+		c.server.metrics.shedConnections.Inc()
+		c.server.reconnections.expectConnection(time.Now(), c.accepted.RemoteAddr())
+		c.announceDrain()
+	}
+}
+
+// hasDelayedCall reports whether a retry may wait for a stream or, up to lastStreamID, for flow control. A ping passes it.
+func (c *connection) hasDelayedCall(lastStreamID uint32) bool {
+	for id, stream := range c.streams {
+		if stream.isIncomplete && id <= lastStreamID {
+			return true
+		}
+	}
+	return len(c.streams) >= c.getMaxStreamCount()
+}

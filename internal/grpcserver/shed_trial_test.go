@@ -1,0 +1,62 @@
+package grpcserver
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// sendAttempts sends a request attemptCount times, and returns the number of refusals.
+func sendAttempts(trial *endpointTrial, request uint64, attemptCount int) (refusalCount int) {
+	for range attemptCount {
+		call := trialCall{key: requestKey{hash: request}, streamID: uint32(request), isUnary: true, canRetry: true}
+		if isRefused, _ := trial.handleCall(call); isRefused {
+			refusalCount++
+		}
+	}
+	return refusalCount
+}
+
+func TestTrialServesClientWhoseRetriesReturn(t *testing.T) {
+	trial := newEndpointTrial(1)
+	for request := range uint64(minReturnCount) {
+		require.Equal(t, maxRefusalCount, sendAttempts(trial, request, maxRefusalCount+1))
+	}
+	require.Equal(t, lacksOtherEndpoints, trial.result)
+	require.Zero(t, sendAttempts(trial, 100, 1))
+}
+
+func TestTrialNeedsSeveralDeparturesThatWereNotCancelled(t *testing.T) {
+	trial := newEndpointTrial(1)
+	for request := range uint64(3 * maxTrialSampleCount) {
+		sendAttempts(trial, request, 1)
+		trial.discardSample(uint32(request))
+	}
+	for request := uint64(100); request < 100+minDepartureCount; request++ {
+		require.Equal(t, isUndecided, trial.result)
+		sendAttempts(trial, request, 1)
+		trial.recordDeparture(trial.findSample(uint32(request)))
+	}
+	require.Equal(t, hasOtherEndpoints, trial.result)
+}
+
+func TestTrialServesCallWithShortDeadline(t *testing.T) {
+	isRefused, isSample := newEndpointTrial(1).handleCall(trialCall{isUnary: true})
+	require.False(t, isRefused || isSample)
+}
+
+func TestUnexpectedConnectionReleasesItsHostsGroup(t *testing.T) {
+	table, now := reconnectionTable{groups: map[string]*reconnectionGroup{}}, time.Now()
+	host, otherHost := &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}
+	table.expectConnection(now, host)
+	require.Nil(t, table.matchConnection(now, otherHost))
+	group := table.matchConnection(now, host)
+	require.False(t, group.isAmbiguous.Load())
+	require.Nil(t, table.matchConnection(now, host))
+	require.True(t, group.isAmbiguous.Load())
+
+	table.expectConnection(now, host)
+	require.Nil(t, table.matchConnection(now.Add(2*reconnectTimeout), host))
+}
