@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/voskar-cloud/revstore/api/archivepb"
-	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/kv"
 )
 
@@ -45,7 +44,8 @@ func (s *archiveServer) ReadChanges(
 	if err := s.prepareRead(ctx, isApplied); err != nil {
 		return nil, err
 	}
-	step := s.Admission.StartStep(admission.Backup)
+	// An archiver must keep up with the writes, and has only one page in progress.
+	step := s.Admission.StartExemptStep()
 	response, err := s.Backend.GetStore().ReadChanges(request)
 	step.FinishStep(len(response.GetPage()))
 	if err != nil {

@@ -17,7 +17,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
-// partConcurrency is the number of parts of a base that are transferred at once.
+// partConcurrency is the number of parts of a base, or of uploaded files of changes, that are transferred at once.
 const partConcurrency = 4
 
 // Point is the backup.Source of one manifest.

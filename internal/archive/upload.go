@@ -23,7 +23,7 @@ import (
 const (
 	// partBytes and changeFileBytes bound the content of a file, and so the memory of archivers and restores.
 	partBytes       = 16 << 20
-	changeFileBytes = 8 << 20
+	changeFileBytes = 4 << 20
 	// A base follows after maxBaseInterval, or once the changes have changesPerBase times its size and minChangeBytes.
 	// That bounds the replay of a restore, and adds a quarter to the uploads.
 	maxBaseInterval = 24 * time.Hour
@@ -35,7 +35,7 @@ const (
 )
 
 // encoder is shared. NewWriter fails only for invalid options.
-var encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+var encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(partConcurrency))
 
 // uploadFile encrypts and stores content. After an error, the object of the result may exist.
 func (a *archiver) uploadFile(ctx context.Context, sequence int64, content []byte) (file File, err error) {
@@ -64,13 +64,40 @@ func (a *archiver) uploadFile(ctx context.Context, sequence int64, content []byt
 	return file, err
 }
 
-// uploadChanges stores the events after archivedRevision, and the state of point. It returns its files also with an
-// error.
-func (a *archiver) uploadChanges(
-	ctx context.Context,
-	point *archivepb.Point,
-	archivedRevision int64,
-) (files []File, _ error) {
+// fileUploads stores files concurrently, and keeps their order.
+type fileUploads struct {
+	group *errgroup.Group
+	files []*File
+}
+
+// newFileUploads also returns a context that ends with the first failed upload.
+func newFileUploads(ctx context.Context) (*fileUploads, context.Context) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(partConcurrency)
+	return &fileUploads{group: group}, ctx
+}
+
+// startUpload waits while partConcurrency uploads are running.
+func (u *fileUploads) startUpload(upload func() (File, error)) {
+	file := &File{}
+	u.files = append(u.files, file)
+	u.group.Go(func() (err error) {
+		*file, err = upload()
+		return err
+	})
+}
+
+// waitForFiles returns the files also with an error. That of an upload precedes readErr, which it can have caused.
+func (u *fileUploads) waitForFiles(readErr error) (files []File, _ error) {
+	err := cmp.Or(u.group.Wait(), readErr)
+	for _, file := range u.files {
+		files = append(files, *file)
+	}
+	return files, err
+}
+
+// uploadChanges stores the events after archivedRevision, and the state of point.
+func (a *archiver) uploadChanges(ctx context.Context, point *archivepb.Point, archivedRevision int64) ([]File, error) {
 	if point.Revision < archivedRevision {
 		return nil, fmt.Errorf("%w: the cluster is at revision %d, below %d", errGap, point.Revision, archivedRevision)
 	}
@@ -78,30 +105,26 @@ func (a *archiver) uploadChanges(
 	if point.Revision > archivedRevision {
 		request = &archivepb.ReadChangesRequest{MinRevision: archivedRevision + 1, MaxRevision: point.Revision}
 	}
-	for {
+	uploads, ctx := newFileUploads(ctx)
+	for sequence := a.getNextSequence(); ; {
 		message := &archivepb.ChangeFile{}
 		for sizeBytes := 0; request != nil && sizeBytes < changeFileBytes; {
 			response, err := a.readPage(ctx, request, point.ClusterId)
 			if err != nil {
-				return files, err
+				return uploads.waitForFiles(err)
 			}
-			message.Pages, request, sizeBytes = append(
-				message.Pages,
-				response.Page,
-			), response.Next, sizeBytes+len(
-				response.Page,
-			)
+			message.Pages, request = append(message.Pages, response.Page), response.Next
+			sizeBytes += len(response.Page)
 		}
 		if request == nil {
 			message.State = point.State
 		}
-		encoded, err := proto.Marshal(message)
-		if err != nil {
-			return files, err
-		}
-		file, err := a.uploadFile(ctx, a.getNextSequence(), encoder.EncodeAll(encoded, nil))
-		if files = append(files, file); err != nil || request == nil {
-			return files, err
+		uploads.startUpload(func() (File, error) {
+			encoded, _ := proto.Marshal(message) // No field can fail.
+			return a.uploadFile(ctx, sequence, encoder.EncodeAll(encoded, nil))
+		})
+		if request == nil {
+			return uploads.waitForFiles(nil)
 		}
 	}
 }
@@ -188,16 +211,9 @@ func (a *archiver) discardUpload(ctx context.Context) {
 
 // uploadBackup sets upload.base.Parts also after an error.
 func (a *archiver) uploadBackup(ctx context.Context, upload *baseUpload) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(partConcurrency)
-	var parts []*File
+	uploads, ctx := newFileUploads(ctx)
 	writer := &partWriter{uploadPart: func(content []byte) {
-		part := &File{}
-		parts = append(parts, part)
-		group.Go(func() (err error) {
-			*part, err = a.uploadFile(ctx, upload.base.FirstSequence, content)
-			return err
-		})
+		uploads.startUpload(func() (File, error) { return a.uploadFile(ctx, upload.base.FirstSequence, content) })
 	}}
 	content, abortTransfer := a.StartBackup(ctx)
 	description, err := backup.VerifyStream(io.TeeReader(content, writer))
@@ -205,10 +221,7 @@ func (a *archiver) uploadBackup(ctx context.Context, upload *baseUpload) error {
 	if err == nil {
 		writer.flushPart()
 	}
-	err = cmp.Or(group.Wait(), err)
-	for _, part := range parts {
-		upload.base.Parts = append(upload.base.Parts, *part)
-	}
+	upload.base.Parts, err = uploads.waitForFiles(err)
 	if err != nil {
 		return err
 	}

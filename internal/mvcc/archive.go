@@ -19,7 +19,8 @@ import (
 
 const (
 	// changePageBytes is the size after which a page of ReadChanges ends.
-	changePageBytes = 512 << 10
+	// It bounds what an archiver gets in one round trip.
+	changePageBytes = 4 << 20
 	pageEventsField = 1
 )
 

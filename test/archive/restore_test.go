@@ -68,10 +68,11 @@ func TestLargeRevisionsAndBasesSpanFiles(t *testing.T) {
 	killArchiver()
 
 	putLargeValues("/change/", 10)
+	// The deletion of these keys exceeds a page and a file.
 	for index := range 20 {
 		puts := make([]clientv3.Op, 100)
 		for offset := range puts {
-			puts[offset] = clientv3.OpPut(fmt.Sprint("/deleted/", strings.Repeat("k", 700), index, "/", offset), "")
+			puts[offset] = clientv3.OpPut(fmt.Sprint("/deleted/", strings.Repeat("k", 2500), index, "/", offset), "")
 		}
 		_, err := f.client.Txn(f.ctx).Then(puts...).Commit()
 		require.NoError(t, err)
