@@ -28,8 +28,9 @@ One member switched the number between calls, on a host with a load average of 3
 | 4 | 2.0, 2.2, 2.9, 2.1 | 9.1–10.8 |
 
 Concurrent scans divide seven processors, so three get two each and four get one. That is at the target of 2 s and near the roofline. A grpc-go client is then the limit:
-on an idle host, without decoding and with four chunks, it took 3.3 to 3.6 s against 4.2 to 4.9 before. A stream now uses about five processors instead of three; the effect on
-the latency of writes was not measured.
+on an idle host, without decoding and with four chunks, it took 3.3 to 3.6 s against 4.2 to 4.9 before. A stream now uses about five processors instead of three.
+Beside consecutive streams, 8,000 writes/s had a p99 of 4.7, 3.3 and 1.6 ms, against 7.4, 2.3 and 1.6 without reading ahead. Their p99.9 was 8, 17 and 14 ms against 12, 5 and 3, so it
+probably rises. Those streams took 1.8 to 2.1 s against 2.9 to 3.5.
 
 ## Warm-up
 

@@ -1,6 +1,6 @@
 # The watch path for a large control plane
 
-The figures come from a host with a load average of 30 to 100 on 32 cores. CPU times, sizes and microbenchmarks are usable there; tail latencies are not, and are omitted.
+The figures come from a host with a load average of 15 to 100 on 32 cores. CPU times, sizes and microbenchmarks are usable there; tail latencies are only an indication.
 
 ## The returned changes
 
@@ -15,12 +15,13 @@ Each row switches one change in an otherwise equal build, in three alternating r
 | [LZ4 blocks](watch-batches.md#lz4-in-place-of-the-fixed-tokens) | broadcast to 60 streams at 8,000/s: the clients' µs per write | 314, 308, 314 | 214, 213, 207 |
 | | The member's µs per write | 158, 187, 190 | 217, 207, 176 |
 | | Bytes per event | 598, 579, 577 | 701, 710, 723 |
-| [The tolerance for a large catch-up](watch-catch-up.md#a-guaranteed-slot) | Not timed again: the write p99 of one pair of runs varied more than the expected gain | | |
+| [The tolerance for a large catch-up](watch-catch-up.md#a-guaranteed-slot) | Three members at 8,000/s, beside 50 watchers that are 300,000 revisions behind: write p99, ms. It was 1.7 to 5.6 without them | 16.9, 38.9, 15.9 | 9.7, 15.4, 7.6 |
 
 The eviction had a flaw that its first version did not show. A cursor that has read from storage returns to its feed only if that still has every event since that read. At
 150,000 writes/s, 16,384 references last 0.1 s, less than half as long as the whole share. So taken events now stay while a cursor needs more than one read.
 
-The tolerance returned without the guaranteed slot and the shared pages, which the earlier measurements did not show to be the cause of the gain.
+The tolerance returned without the guaranteed slot and the shared pages, which the earlier measurements did not show to be the cause of the gain. It makes such a catch-up
+slower; that was not timed.
 
 ## Publication on the apply goroutine
 
