@@ -135,13 +135,17 @@ func (e *Engine) planDataJob(set *fileSet, space diskSpace) (jobKind, func(*job)
 	if !isSpaceLow && !m.isErasing() {
 		rawStart, rawEnd = m.planRawRewrite(expiredCount, space)
 	}
+	var expiryWork func(*job) error
+	if canExpire {
+		expiryWork = m.planExpiry(set, space, !isSpaceLow && schedule.minExpiryFileCount == 0)
+	}
 	switch {
 	case start < end && canRewrite && !prefersExpiry:
 		return rewriteJob, func(j *job) error { return j.rewriteFiles(start, end) }
 	case rawStart < rawEnd && canRewrite:
 		return rewriteJob, func(j *job) error { return j.rewriteRawFiles(rawStart, rawEnd) }
-	case canExpire:
-		return expiryJob, m.planExpiry(set, space, !isSpaceLow && schedule.minExpiryFileCount == 0)
+	case expiryWork != nil:
+		return expiryJob, expiryWork
 	default:
 		return rewriteJob, erasureWork
 	}
