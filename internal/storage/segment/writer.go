@@ -22,7 +22,7 @@ const (
 	// Expiry seals no log file below this fraction of Options.FileBytes, however often the base revision advances.
 	minSealedDivisor = 16
 	// The size of a log file doubles, up to maxFileSizeShift times, with every defaultFilesPerSize files in the window.
-	// Each takes a mapping, of which Linux allows a process 65,530. A window of 3 TB has about 41,000 files.
+	// Each takes a mapping, of which Linux allows a process 65,530. A window of 3 TB has about 40,000 files.
 	defaultFilesPerSize = 8192
 	maxFileSizeShift    = 3
 )
