@@ -1,0 +1,62 @@
+# Users, roles, locks and elections
+
+## Problem
+
+Any client certificate could read old Secrets and purge history, and provisioning for tenants failed at its first
+`etcdctl user add`. Clients outside Go failed on the Lock and Election services. etcd has one path to its store. revstore
+has many: unary handlers, inline writes, delta transactions, shared renewal streams, the gateway, forwarding members,
+proxies with their copies, and a migration's relay to etcd. A check that misses one is worse than no check.
+
+## Decisions
+
+Only the chosen options were built. The others were reasoned about.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Where is a write checked? | Before its proposal, to keep it out of the log, and again at apply | Only in `api`: it races with a revocation |
+| Where is a read checked? | Before it, and after it if the state's pointer has changed | etcd's "revision is old" error, which makes unrelated changes fail reads |
+| A denial on a server that may be behind | Repeated after a barrier | Accepting it: `grant` followed by `put` on another endpoint would fail |
+| Tokens | HMAC with a key of each user, and an idle timeout on each server | Replicated random tokens: a log entry for each `etcdctl` call, and no login without a majority. A fixed expiry: clients that never log in again rely on etcd's sliding one. One key for the cluster: an import must be deterministic, and has no entropy if no user has a password |
+| What does a relay send? | The unverified credentials of its client, appended to a list | A verified name: a member that is catching up cannot verify, and would believe that authentication is off |
+| Who may name a caller? | A peer, or a user with the role `revstore-proxy` | Root: an API server's certificate is root, and proxies often borrow it |
+| Renewals on a shared stream | Caller and denial in extra fields of each message | A stream for each caller, which restores the limit on streams that the shared one removed |
+| A revoked watcher | The stream ends with Unavailable | A cancel response: clientv3 then closes the channel without an error |
+| Lock and Election | Calls to the server's own services over a connection in memory | Handlers on the store, which need a route of their own for proxies, lagging members and migrations. etcd's package: the product links no part of its server |
+
+The token keys change at `auth enable`, because until then every client can read them from a backup. For the same reason a
+proxy receives no user while authentication is off.
+
+## Cost
+
+The target is a loss of at most 5% in the storm. **Throughput was not compared on a quiet machine.** These runs had five
+members with TLS on an overloaded host, and the client was a certificate's user without the role root.
+
+| Measurement | Result |
+|---|---|
+| CPU profiles of all members, 8 s at 8,000 writes/s and 500 streams | Identification and checks take 0.35 s of 20.73 s, or 1.7%. That omits the cost of the longer log entries |
+| CPU per write at 16,000 writes/s, three runs each | Before the change 138, 130 and 96 µs; authentication off 112, 126 and 80; on 110, 106 and 98. The noise exceeds 5% |
+
+A storm with tokens was not run, because revbench cannot log in.
+
+`BenchmarkIdentifyAndAuthorize`, three runs on a busy host: 65 to 73 ns for a certificate and 194 to 205 ns for a known
+token, without an allocation. The first use of a token takes 1.5 µs. A put with a lease must check all keys of that lease,
+so each lease keeps the bounds of its keys, and one comparison usually decides.
+
+## What went wrong
+
+| Found by | Defect |
+|---|---|
+| The test generated from the method table | During a migration, the keys of a lease were checked against the copy. While that lagged, a tenant could revoke another's lease, and so delete its keys. The member now asks etcd |
+| A test with the proxy of c534272 | With a root certificate it kept receiving events for up to 250 ms after `auth enable`, until a periodic check. Each poll now checks |
+| The comparison with etcd | Behind a second proxy, an outdated token of a proxy became the client's "permission denied". A proxy that briefly knew no leader skipped the barrier, and denied from an old state. A renewal stream that was refused at its start gave the sender `io.EOF` |
+| A real API server as a tenant | revctl read `/registry/` to learn the revision, and all keys to undo a restore |
+| Rereading | A proxy ignored a state with a lower sequence for ever, although a cluster that has lost entries sends one. A repeated Lock call that failed deleted the lock that its lease already held |
+
+One guess was wrong. etcd denied some ranges whose end precedes their start, and I derived a rule from its interval tree.
+With that rule 13 of 40 seeds differed, instead of 5 of 30: the answer also depends on permissions that do not contain the
+start. Such a range selects no key, so the simple rule stays and the comparison omits these requests.
+
+## Not done
+
+The simulation has no users. Patroni, Kamaji and Cilium themselves were not run. A member that has applied no users cannot
+know that authentication is on, so it accepts an attestation from any client that can connect.
