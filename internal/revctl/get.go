@@ -58,30 +58,44 @@ func (a *app) decodeValue(ctx context.Context, keyValue *mvccpb.KeyValue) (*kube
 
 func (a *app) newGetCommand() *cobra.Command {
 	var (
-		flags    targetFlags
-		revision revisionFlags
-		display  kube.DisplayOptions
-		isRaw    bool
+		flags           targetFlags
+		revision        revisionFlags
+		display         kube.DisplayOptions
+		isRaw, isExport bool
 	)
 	command := &cobra.Command{
-		Use:     "get TARGET [--revision N | --at TIME]",
-		Short:   "Print a key or object as it is or was",
-		Long:    "Print a key or object as it is or was. A Kubernetes object is shown as YAML.\n\n" + targetHelp + "\n\n" + timeHelp,
-		Example: "  revctl get deploy/web -n shop --at 10m\n  revctl get /config/logo --revision 42 --raw > logo.png",
-		Args:    requireArguments(1, 2),
+		Use:   "get TARGET [--revision N | --at TIME]",
+		Short: "Print a key or object as it is or was",
+		Long:  "Print a key or object as it is or was. A Kubernetes object is shown as YAML.\n\n" + targetHelp + "\n\n" + timeHelp,
+		Example: "  revctl get deploy/web -n shop --at 10m\n  revctl get /config/logo --revision 42 --raw > logo.png\n" +
+			"  revctl get -n shop --at 10m --export --exclude secrets",
+		Args: requireArguments(0, 2),
 	}
-	flags.registerFlags(command, false)
+	flags.registerFlags(command, true)
+	flags.registerFilterFlags(command)
 	revision.registerFlags(command, "read as of")
 	registerDisplayFlags(command, &display)
 	command.Flags().BoolVar(&isRaw, "raw", false, "print exactly the stored bytes, also of a Secret")
+	command.Flags().BoolVar(&isExport, "export", false, "print any set of objects as manifests for kubectl apply")
+	command.MarkFlagsMutuallyExclusive("export", "raw")
+	command.MarkFlagsMutuallyExclusive("export", "show-managed-fields")
 	a.runOnHistory(command, func() bool { return false }, func(ctx context.Context, arguments []string) error {
-		selected, err := a.resolveSingleTarget(ctx, flags, arguments)
+		resolveTarget := a.resolveTarget
+		if !isExport && len(flags.selectors)+len(flags.exclusions) > 0 {
+			return errors.New("--selector and --exclude need --export")
+		} else if !isExport {
+			resolveTarget = a.resolveSingleTarget
+		}
+		selected, err := resolveTarget(ctx, flags, arguments)
 		if err != nil {
 			return err
 		}
 		requestedRevision, err := revision.resolveRevision(ctx, a)
 		if err != nil {
 			return err
+		}
+		if isExport {
+			return a.printManifests(ctx, selected, requestedRevision, display.ShowSecrets)
 		}
 		keyValue, readRevision, err := a.readKey(ctx, selected.Keys.Key, requestedRevision)
 		switch {

@@ -20,9 +20,10 @@ import (
 
 const (
 	// maxListedFields is the number of changed fields in a table cell. JSON and YAML have all of them.
-	maxListedFields   = 3
-	versionsPerGroup  = 128
-	defaultChangesAge = 10 * time.Minute
+	maxListedFields  = 3
+	versionsPerGroup = 128
+	// unknownManager stands for the field manager of a write that records none.
+	unknownManager = "unknown"
 )
 
 // keyRecord names a key in JSON and YAML output.
@@ -69,15 +70,38 @@ type versionRecord struct {
 }
 
 type listOptions struct {
-	target targetFlags
-	since  string
-	limit  int
+	target                    targetFlags
+	since, until              string
+	managers                  []string
+	limit                     int
+	hidesRoutine, hidesStatus bool
+}
+
+// matchesManager reports whether --manager selects manager.
+func (o *listOptions) matchesManager(manager string) bool {
+	return len(o.managers) == 0 || slices.ContainsFunc(o.managers, func(name string) bool {
+		return strings.EqualFold(strings.TrimSpace(name), cmp.Or(manager, unknownManager))
+	})
+}
+
+func (o *listOptions) describeFilter() string {
+	text := "since " + cmp.Or(o.since, "the start of the history window")
+	if o.until != "" {
+		text += " and until " + o.until
+	}
+	if len(o.managers) > 0 {
+		text += " by the manager " + strings.Join(o.managers, " or ")
+	}
+	return text
 }
 
 func (o *listOptions) registerFlags(command *cobra.Command, defaultSince string) {
 	o.target.registerFlags(command, true)
 	o.target.registerFilterFlags(command)
 	command.Flags().StringVar(&o.since, "since", defaultSince, "list only the changes after `TIME`")
+	command.Flags().StringVar(&o.until, "until", "", "list only the changes up to `TIME`")
+	command.Flags().StringSliceVar(&o.managers, "manager", nil,
+		"list only the changes of the field manager `NAME`; \""+unknownManager+"\" selects those without one, such as deletions")
 	command.Flags().IntVar(&o.limit, "limit", 0, "list at most `N` changes (default: all)")
 }
 
@@ -92,89 +116,114 @@ func (a *app) newHistoryCommand() *cobra.Command {
 		Args:    requireArguments(0, 2),
 	}
 	options.registerFlags(command, "")
+	command.Flags().BoolVar(&options.hidesStatus, "hide-status", false, "omit the updates of only an object's status")
 	a.runOnHistory(command, func() bool { return false }, func(ctx context.Context, arguments []string) error {
 		selected, err := a.resolveTarget(ctx, options.target, arguments)
 		if err != nil {
 			return err
 		}
-		return a.printVersions(ctx, selected, options, false)
+		return a.printVersions(ctx, selected, options, a.newListReporter(selected))
 	})
 	return command
 }
 
-func (a *app) newChangesCommand() *cobra.Command {
-	var options listOptions
-	var showsAll bool
-	command := &cobra.Command{
-		Use:   "changes [TYPE] [-n NAMESPACE]",
-		Short: "Show what just happened to Kubernetes objects",
-		Long: "Show which Kubernetes objects were created, changed and deleted, newest first.\n" +
-			"Status updates, Events, Leases and objects that a controller manages, such as Pods, are hidden without --all.\n\n" + timeHelp,
-		Example: "  revctl changes -n shop --since 10m\n  revctl changes secrets",
-		Args:    requireArguments(0, 2),
-	}
-	options.registerFlags(command, fmt.Sprint(defaultChangesAge.Minutes(), "m"))
-	command.Flags().BoolVar(&showsAll, "all", false, "also show the control plane's routine writes")
-	command.Flags().BoolP("all-namespaces", "A", false, "show all namespaces, which is the default without --namespace")
-	command.MarkFlagsMutuallyExclusive("all-namespaces", "namespace")
-	a.runOnHistory(command, func() bool { return false }, func(ctx context.Context, arguments []string) error {
-		if a.backup != nil && !command.Flags().Changed("since") {
-			options.since = formatTime(a.backup.manifest.CreateTime.Add(-defaultChangesAge))
-		}
-		if len(arguments) == 0 && options.target.namespace == "" {
-			arguments, options.target.isPrefix = []string{a.store.Prefix}, true
-		}
-		selected, err := a.resolveTarget(ctx, options.target, arguments)
-		if err != nil {
-			return err
-		}
-		return a.printVersions(ctx, selected, options, !showsAll)
-	})
-	return command
-}
-
-func (a *app) printVersions(ctx context.Context, selected *target, options listOptions, hidesRoutine bool) error {
+// resolvePeriod returns the query for the versions between --since and --until.
+func (a *app) resolvePeriod(ctx context.Context, options listOptions) (query client.ListOptions, err error) {
+	query.WithValues, query.WithPrevious = true, true
 	if options.limit < 0 {
-		return fmt.Errorf("--limit is %d, expected 0 or more", options.limit)
+		return query, fmt.Errorf("--limit is %d, expected 0 or more", options.limit)
 	}
-	minRevision, err := a.resolveSince(ctx, options.since)
+	if query.MinRevision, err = a.resolveSince(ctx, options.since); err != nil || options.until == "" {
+		return query, err
+	}
+	query.MaxRevision, err = a.resolveTime(ctx, "--until", options.until)
+	if err == nil && query.MaxRevision < query.MinRevision-1 {
+		err = fmt.Errorf("--until %s is before --since %s", options.until, options.since)
+	}
+	return query, err
+}
+
+// visitVersions calls visit for each version of query that options show, newest first, up to the limit.
+// It returns the number of versions that options hide as routine.
+func (a *app) visitVersions(
+	ctx context.Context,
+	selected *target,
+	options listOptions,
+	query client.ListOptions,
+	visit func(versionRecord) error,
+) (hiddenCount int, err error) {
+	if query.MaxRevision != 0 && query.MaxRevision < query.MinRevision {
+		return 0, nil
+	}
+	visitedCount := 0
+	for record, err := range a.describeVersions(ctx, selected, query, options.hidesRoutine) {
+		switch {
+		case err != nil:
+			return hiddenCount, err
+		case record.isFilteredOut:
+		case record.isRoutine || options.hidesStatus && record.isStatusUpdate():
+			hiddenCount++
+		case options.matchesManager(record.Manager):
+			if visitedCount++; visitedCount == options.limit {
+				return hiddenCount, visit(record)
+			} else if err := visit(record); err != nil {
+				return hiddenCount, err
+			}
+		}
+	}
+	return hiddenCount, nil
+}
+
+var versionHeader = buildRow([]string{"REVISION", "TIME", "OPERATION"}, keyHeader, "SIZE", "MANAGER", "CHANGES")
+
+// versionReporter prints the versions that it has been given.
+type versionReporter struct {
+	addVersion   func(versionRecord) error
+	finishReport func() error
+}
+
+func (a *app) newListReporter(selected *target) versionReporter {
+	printer := &listPrinter{app: a, header: versionHeader}
+	return versionReporter{
+		addVersion: func(record versionRecord) error {
+			return printer.addItem(record, record.listCells(!selected.IsSingleKey()))
+		},
+		finishReport: printer.finishList,
+	}
+}
+
+func (a *app) printVersions(
+	ctx context.Context,
+	selected *target,
+	options listOptions,
+	reporter versionReporter,
+) error {
+	query, err := a.resolvePeriod(ctx, options)
 	if err != nil {
 		return err
 	}
-	printer := &listPrinter{app: a, header: buildRow([]string{"REVISION", "TIME", "OPERATION"}, keyHeader, "SIZE", "MANAGER", "CHANGES")}
-	hiddenCount := 0
-	query := client.ListOptions{MinRevision: minRevision, WithValues: true, WithPrevious: true}
-	for record, err := range a.describeVersions(ctx, selected, query, hidesRoutine) {
-		if err != nil {
-			return err
-		}
-		if record.isFilteredOut {
-			continue
-		}
-		if record.isRoutine {
-			hiddenCount++
-			continue
-		}
-		if err := printer.addItem(record, record.listCells(!selected.IsSingleKey())); err != nil {
-			return err
-		}
-		if printer.itemCount == options.limit {
-			break
-		}
+	shownCount := 0
+	hiddenCount, err := a.visitVersions(ctx, selected, options, query, func(record versionRecord) error {
+		shownCount++
+		return reporter.addVersion(record)
+	})
+	if err == nil && shownCount+hiddenCount == 0 {
+		err = a.checkEmptyList(ctx, selected, query.MinRevision)
 	}
-	if printer.itemCount+hiddenCount == 0 {
-		if err := a.checkEmptyList(ctx, selected, minRevision); err != nil {
-			return err
-		}
+	if err == nil {
+		err = reporter.finishReport()
 	}
-	if err := printer.finishList(); err != nil {
+	if err != nil {
 		return err
 	}
-	if printer.itemCount == 0 {
-		a.printNote("No changes since %s.", cmp.Or(options.since, "the start of the history window"))
+	if shownCount == 0 {
+		a.printNote("No changes %s.", options.describeFilter())
 	}
-	if hiddenCount > 0 {
-		a.printNote("Hidden: %s of statuses, Events, Leases and controller-managed objects. --all shows them.", formatCount(hiddenCount, "write"))
+	if hiddenCount > 0 && options.hidesRoutine {
+		a.printNote("Hidden: %s of statuses, Events, Leases and controller-managed objects. --all shows them.",
+			formatCount(hiddenCount, "write"))
+	} else if hiddenCount > 0 {
+		a.printNote("Hidden: %s.", formatCount(hiddenCount, "status update"))
 	}
 	return nil
 }
@@ -196,7 +245,12 @@ func buildRow(first, keyCells []string, last ...string) []string {
 }
 
 // describeVersions describes groups of versions in parallel, because decoding takes longer than listing.
-func (a *app) describeVersions(ctx context.Context, selected *target, query client.ListOptions, detectsRoutine bool) iter.Seq2[versionRecord, error] {
+func (a *app) describeVersions(
+	ctx context.Context,
+	selected *target,
+	query client.ListOptions,
+	detectsRoutine bool,
+) iter.Seq2[versionRecord, error] {
 	return func(yield func(versionRecord, error) bool) {
 		var pending []*historypb.Version
 		flushPending := func() bool {
@@ -223,12 +277,18 @@ func (a *app) describeVersions(ctx context.Context, selected *target, query clie
 }
 
 // describeVersion returns only isRoutine for a routine write if detectsRoutine, which saves comparing its fields.
-func (a *app) describeVersion(ctx context.Context, selected *target, version *historypb.Version, detectsRoutine bool) versionRecord {
+func (a *app) describeVersion(
+	ctx context.Context,
+	selected *target,
+	version *historypb.Version,
+	detectsRoutine bool,
+) versionRecord {
 	key := string(version.GetKey())
 	current, currentErr := a.store.DecodeValue(ctx, key, version.GetValue())
 	previous, previousErr := a.store.DecodeValue(ctx, key, version.GetPreviousValue())
 	if selected.filter.ExcludesKey(key) ||
-		!selected.filter.MayMatchChange(selected.Selection, [2]*kube.Object{previous, current}, [2]error{previousErr, currentErr}) {
+		!selected.filter.MayMatchChange(selected.Selection, [2]*kube.Object{previous, current},
+			[2]error{previousErr, currentErr}) {
 		return versionRecord{isFilteredOut: true}
 	}
 	var ref kube.Ref
@@ -268,10 +328,19 @@ func formatOperation(operation historypb.Operation) string {
 	return strings.ToLower(strings.TrimPrefix(operation.String(), "OPERATION_"))
 }
 
+// isStatusUpdate reports whether the write changed only fields of the status.
+func (r *versionRecord) isStatusUpdate() bool {
+	return len(r.Fields) > 0 && r.RestoredFrom == 0 && !slices.ContainsFunc(r.Fields, func(field string) bool {
+		return field != "status" && !strings.HasPrefix(field, "status.")
+	})
+}
+
 func (r *versionRecord) listCells(showsKey bool) []string {
 	operation, notes := r.Operation, r.Notes
 	if r.RestoredFrom != 0 {
-		operation, notes = "restore", append([]string{fmt.Sprintf("%s from revision %d", r.Operation, r.RestoredFrom)}, notes...)
+		operation, notes = "restore", append(
+			[]string{fmt.Sprintf("%s from revision %d", r.Operation, r.RestoredFrom)},
+			notes...)
 	}
 	keyCells := make([]string, len(keyHeader))
 	if showsKey {
@@ -281,7 +350,8 @@ func (r *versionRecord) listCells(showsKey bool) []string {
 	if r.Operation == formatOperation(historypb.Operation_OPERATION_DELETE) {
 		size = "-"
 	}
-	return buildRow([]string{fmt.Sprint(r.Revision), formatCommitTime(r.Time), operation}, keyCells, size, r.Manager, formatDetails(notes, r.Fields))
+	return buildRow([]string{fmt.Sprint(r.Revision), formatCommitTime(r.Time), operation}, keyCells, size, r.Manager,
+		formatDetails(notes, r.Fields))
 }
 
 func formatDetails(notes, fields []string) string {

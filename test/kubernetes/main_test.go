@@ -63,6 +63,7 @@ var commonRewindCases = map[string]func(*operator){
 	"ReassignedPodCIDR": testReassignedPodCIDR, "DaemonSetRollout": testDaemonSetRollout, "AppliedFinalizer": testAppliedFinalizer,
 	"RevokedTokens": testRevokedTokens, "ObjectsOwnedByCustomResource": testObjectsOwnedByCustomResource,
 	"FinishedJob": testFinishedJob, "ScheduledPod": testScheduledPod, "AllocatedDevice": testAllocatedDevice,
+	"ExportedManifests": testExportedManifests,
 }
 
 // testLeaderKilled requires that no request fails, that a watch stays open and that controllers keep working.

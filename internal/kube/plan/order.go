@@ -21,6 +21,14 @@ var writeOrder = []string{
 	kube.PathControllerRevisions, kube.PathReplicaSets,
 }
 
+// GetWriteOrder returns a number that is lower for the resource with path than for the resources that need it.
+func GetWriteOrder(path string) int {
+	if order := slices.Index(writeOrder, path); order >= 0 {
+		return order
+	}
+	return len(writeOrder)
+}
+
 // Placement is the position of a step among the others.
 type Placement struct {
 	// EvaluationIndex is above those of the step's owners.
@@ -76,10 +84,7 @@ func SortForWriting(steps []*Step) {
 func sortSteps(steps []*Step, followsOwners func(*Step) bool) {
 	depths, isPrunedFirst := computeDepths(steps, followsOwners), findPrunedCompetitors(steps)
 	computeRank := func(step *Step) rank {
-		order := slices.Index(writeOrder, step.Ref.Path)
-		if order < 0 {
-			order = len(writeOrder)
-		}
+		order := GetWriteOrder(step.Ref.Path)
 		switch {
 		case isPrunedFirst[step]:
 			return rank{phaseCompetitors, depths[step], order, step.Key}

@@ -126,3 +126,35 @@ func (s *Store) ReadCurrentRevision(ctx context.Context) (int64, error) {
 	}
 	return response.Header.GetRevision(), nil
 }
+
+// ListObjects returns the values of selection at revision that an API server has written, in any order. A selection of
+// several keys omits the ExcludedResources.
+func (s *Store) ListObjects(
+	ctx context.Context,
+	selection kube.Selection,
+	revision int64,
+) (objects []*kube.Entry, err error) {
+	addObject := func(version *kube.Entry) {
+		key := string(version.Key)
+		isExcluded := !selection.IsSingleKey() && kube.ExcludedResources[kube.ParseKey(s.Prefix, key).Path] != ""
+		if version.IsKubernetes() && selection.SelectsKey(key) && !isExcluded {
+			objects = append(objects, version)
+		}
+	}
+	keys := selection.Keys
+	if selection.Namespace != "" {
+		scope := Scope{
+			Prefix:        keys.Key,
+			Namespaces:    map[string]bool{selection.Namespace: true},
+			ClusterScoped: selection.WithClusterScoped,
+		}
+		if err := s.scanObjects(ctx, scope, revision, addObject); err != nil || scope.ClusterScoped {
+			return objects, err
+		}
+		keys = client.SelectKey(kube.GetNamespaceRef(keys.Key, selection.Namespace).GetKey())
+	}
+	visitKey := func(keyValue *mvccpb.KeyValue) { addObject(s.NewEntry(ctx, keyValue)) }
+	err = s.selectStore(revision).scanKeys(ctx, keys, visitKey, clientv3.WithLimit(objectPageSize),
+		clientv3.WithRev(revision))
+	return objects, err
+}
