@@ -24,16 +24,19 @@ type Request struct {
 	// ReviveCredentials makes the tokens valid again that a deletion or change has revoked.
 	ReviveCredentials bool
 	// RepeatWork recreates a Job, CronJob or Pod with its old status, so that what it has done since is done again. It
-	// also restores the status of a live custom resource whose CRD has no status subresource.
-	// Where the history cannot show whether a deletion interrupted some work, it repeats that work, and KeepOutcome does not.
+	// also restores the status of a live custom resource whose CRD has no status subresource. Where the history cannot
+	// show whether a deletion interrupted some work, it repeats that work, and KeepOutcome does not.
 	RepeatWork, KeepOutcome bool
 	// Includes holds, by key, the revision whose object and value the key gets, whatever the rules select.
 	Includes map[string]int64
+	// OverwriteRecreated gives the live object that holds the name of an absent one the content of that one.
+	OverwriteRecreated bool
 	// SkipConflicts leaves a name to the live object that holds it.
 	SkipConflicts bool
 }
 
-// OmitsDependents ignores ObjectOnly in an undo, whose OnlyKeys already omits all dependents that a recreated owner does not need.
+// OmitsDependents ignores ObjectOnly in an undo, whose OnlyKeys already omits all dependents that a recreated owner
+// does not need.
 func (r *Request) OmitsDependents() bool { return r.ObjectOnly && r.Filter.OnlyKeys == nil }
 
 // Action is what a Step does.

@@ -64,6 +64,8 @@ func (a *app) newRestoreCommand() *cobra.Command {
 	options.registerFlags(command)
 	revision.registerFlags(command, "restore the state as of")
 	command.Flags().BoolVar(&options.request.Prune, "prune", false, "delete the Kubernetes objects that were created since")
+	command.Flags().BoolVar(&options.request.OverwriteRecreated, "overwrite-recreated", false,
+		"give the old content to the Kubernetes objects that were created anew under the old names")
 	command.Flags().StringVar(&options.target.writtenRevisions, "written-in", "", "only the keys that were written in the revisions `FIRST-LAST`")
 	a.runOnHistory(command, func() bool { return true }, func(ctx context.Context, arguments []string) (err error) {
 		if options.request.Revision, err = revision.resolveRevision(ctx, a); err != nil {

@@ -34,3 +34,34 @@ func testExportedManifests(o *operator) {
 	require.Equal(o.t, "Zmlyc3Q=", o.getField("secret/db", "{.data.password}"))
 	require.Equal(o.t, "None", o.getField("service/peers", "{.spec.clusterIP}"))
 }
+
+// testReinstalledNamespace gives the objects of a second installation the content of the first, and undoes that.
+func testReinstalledNamespace(o *operator) {
+	o.installApplication("first")
+	o.runScript(`kubectl create configmap manual -n $NS
+kubectl set image -n $NS deployment/web web=web:2
+kubectl label namespace $NS installation=first
+kubectl label service web -n $NS installation=first`)
+	restore := "revctl restore namespace/$NS --yes --revision " + o.getRevision()
+	o.runScript("kubectl delete namespace $NS && kubectl create namespace $NS")
+	o.installApplication("second")
+	const objects = "namespace/$NS deployment/web secret/db configmap/settings service/web rolebinding/reader"
+	identitiesQuery := formatFieldQuery(objects,
+		"{range .items[*]}{.metadata.uid} {.metadata.creationTimestamp} {.spec.clusterIP};{end}")
+	identities, passwordQuery := o.runScript(identitiesQuery), formatFieldQuery("secret/db", "{.data.password}")
+	o.requireFailure(restore, "--overwrite-recreated")
+
+	output := o.runScript(restore + " --overwrite-recreated")
+	require.Contains(o.t, output, "Plan: 1 create, 5 update")
+	require.NotContains(o.t, output, "Modified again")
+	require.Equal(o.t, "Zmlyc3Q=", o.runScript(passwordQuery))
+	require.Equal(o.t, identities, o.runScript(identitiesQuery))
+	o.waitForOutput(podImagesQuery, "web:2 web:2")
+	o.runScript("kubectl annotate -n $NS " + objects + " validated=true --dry-run=server")
+	require.Contains(o.t, o.runScript(restore+" --overwrite-recreated"), "Nothing to restore")
+
+	o.runUndoCommand(output, "--wait 0")
+	require.Equal(o.t, "c2Vjb25k", o.runScript(passwordQuery))
+	require.Equal(o.t, identities, o.runScript(identitiesQuery))
+	o.waitForOutput(podImagesQuery, "web:1 web:1")
+}

@@ -63,7 +63,7 @@ var commonRewindCases = map[string]func(*operator){
 	"ReassignedPodCIDR": testReassignedPodCIDR, "DaemonSetRollout": testDaemonSetRollout, "AppliedFinalizer": testAppliedFinalizer,
 	"RevokedTokens": testRevokedTokens, "ObjectsOwnedByCustomResource": testObjectsOwnedByCustomResource,
 	"FinishedJob": testFinishedJob, "ScheduledPod": testScheduledPod, "AllocatedDevice": testAllocatedDevice,
-	"ExportedManifests": testExportedManifests,
+	"ExportedManifests": testExportedManifests, "ReinstalledNamespace": testReinstalledNamespace,
 }
 
 // testLeaderKilled requires that no request fails, that a watch stays open and that controllers keep working.

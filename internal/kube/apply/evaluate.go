@@ -138,6 +138,9 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *plan.Step) {
 		step.SetAction(action,
 			"the name now belongs to another object (a different UID); delete that one, then use restore --revision %d",
 			step.ReadRevision)
+		if !e.request.OverwriteRecreated && kinds.CanOverwrite(step.Ref) {
+			step.AddDetail("or restore with --overwrite-recreated")
+		}
 		if action == kube.ActionConflict && e.FindLiveExclusion(ctx, step.Ref, step.Live) == kube.ReasonSelector {
 			step.AddDetail("first remove the selector of its Service, or restore that with --exclude %s", step.Ref)
 		}
@@ -153,7 +156,7 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *plan.Step) {
 		}
 		e.checkLease(ctx, step)
 		for _, check := range []func(context.Context, *plan.Step){
-			e.CheckCredential, e.checkObject, e.CheckRolloutRecord, e.CheckUnknownProgress, e.checkContainers, e.CheckAPIVersion,
+			e.CheckCredential, e.checkObject, e.CheckOverwrite, e.CheckRolloutRecord, e.CheckUnknownProgress, e.checkContainers, e.CheckAPIVersion,
 			e.CheckOrdinaryStatus, e.CheckResource, e.CheckSelectorObjects, e.CheckEncryption, e.RebindVolume, e.ReserveAllocations,
 		} {
 			if step.Action.IsWrite() && step.Source.IsKubernetes() {
@@ -175,6 +178,8 @@ func (e *evaluation) checkObject(ctx context.Context, step *plan.Step) {
 		if merged, err := kube.Decode(step.Key, step.Value); err == nil {
 			step.Fields = kube.DescribeChange(live, merged).Fields
 		}
+	case live != nil && step.Overwrites && step.Merged == nil:
+		step.Value, err = source.Value, step.MergeErr // The stored version has the other object's identity.
 	case live != nil:
 		step.Value, err = step.Merged, step.MergeErr
 	default:

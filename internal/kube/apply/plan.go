@@ -53,6 +53,8 @@ type Plan struct {
 	confirmedKeys  map[string]bool
 	// plannedServices holds the keys of the Services whose steps have a source.
 	plannedServices map[string]bool
+	// overwritten holds the steps with Overwrites that have a source, by key.
+	overwritten map[string]*plan.Step
 }
 
 func newPlan(store *scan.Store, request kube.Request, getTime func() time.Time) *Plan {
@@ -65,6 +67,7 @@ func newPlan(store *scan.Store, request kube.Request, getTime func() time.Time) 
 		newestVersions:  map[string]*kube.Entry{},
 		confirmedKeys:   map[string]bool{},
 		plannedServices: map[string]bool{},
+		overwritten:     map[string]*plan.Step{},
 	}
 }
 
@@ -125,6 +128,9 @@ func (p *Plan) checkSteps(ctx context.Context, decoder *scan.Store, steps []*pla
 	for _, step := range steps {
 		if step.Ref.Path == kube.PathServices {
 			p.plannedServices[step.Key] = step.Source != nil
+		}
+		if step.Overwrites && step.Source != nil {
+			p.overwritten[step.Key] = step
 		}
 	}
 	plan.SortForEvaluation(steps)

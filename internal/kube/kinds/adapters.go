@@ -69,7 +69,7 @@ func newDependentLister(path string) func(kube.Ref, *kube.Entry, *kube.Entry) []
 // findAbsentParent returns the step of the parent with path that the plan recreates, or nil.
 func findAbsentParent(step *plan.Step, path string) *plan.Step {
 	for _, parent := range step.Parents {
-		if parent.Ref.Path == path && parent.IsAbsent() && !parent.IsOutsideRequest() &&
+		if parent.Ref.Path == path && parent.IsRecreated() && !parent.IsOutsideRequest() &&
 			parent.Source.GetObject() != nil {
 			return parent
 		}

@@ -40,6 +40,8 @@ type Evaluation struct {
 	Reservations map[string][]byte
 	// PlannedServices holds the keys of the Services whose steps have a source.
 	PlannedServices map[string]bool
+	// Overwritten holds the steps with Overwrites by key.
+	Overwritten map[string]*plan.Step
 	// Err is the first failed read. It invalidates every decision.
 	Err error
 

@@ -22,6 +22,7 @@ func (e *Evaluation) FindOwnerUID(ctx context.Context, key string, oldUID types.
 		return ""
 	case owner.Object == nil:
 		return oldUID
+	case e.Overwritten[key] != nil && kube.IsSameObject(e.Overwritten[key].SourceUID, oldUID):
 	case !kube.IsSameObject(owner.Object.Metadata.GetUID(), oldUID):
 		return ""
 	case e.GetLive(ctx, key) == nil && e.Written[key].NewUID != "":

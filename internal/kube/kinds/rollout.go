@@ -125,7 +125,8 @@ func classifyRolloutRecord(p *plan.Planner, record *plan.Step) {
 		// Its own controller rebuilds a workload that holds no Pod at an earlier template.
 		isNeeded := workload.Source.GetController() == nil || record.Ref.Path == kube.PathReplicaSets ||
 			hasHeldRollout(workload)
-		if workload.IsAbsent() && !workload.IsOutsideRequest() && GetRolloutRecordPath(workload) == record.Ref.Path &&
+		if workload.IsRecreated() && !workload.IsOutsideRequest() &&
+			GetRolloutRecordPath(workload) == record.Ref.Path &&
 			isNeeded {
 			record.Require()
 			record.IsRolloutRecord, workload.RolloutRecords = true, append(workload.RolloutRecords, record)

@@ -16,7 +16,7 @@ func (p *Planner) addDescendants(roots []*Step) {
 		func(a, b *Step) int { return cmp.Compare(a.Deleted.BaseRevision, b.Deleted.BaseRevision) })
 	for _, root := range roots {
 		// The content of a Namespace or CRD can be restored into one that was created anew.
-		if !p.isNameTaken(root) || root.Ref.HasContent() {
+		if !p.isNameTaken(root) || root.Overwrites || root.Ref.HasContent() {
 			p.addChildren(root, root.Deleted.BaseRevision)
 		}
 	}
@@ -101,6 +101,7 @@ func (p *Planner) AddCandidate(parent *Step, object *graph.Incarnation, revision
 	if !step.isIncluded {
 		step.SetSource(object, revision)
 	}
+	p.markOverwrite(step)
 	return step
 }
 
@@ -142,10 +143,12 @@ func (p *Planner) includeIntermediateOwners() {
 	for _, step := range p.candidates {
 		step.ownsRecreatedObject = false
 	}
-	pending := slices.DeleteFunc(slices.Clone(p.candidates), func(step *Step) bool { return !step.isWritten() })
+	pending := slices.DeleteFunc(slices.Clone(p.candidates), func(step *Step) bool {
+		return !step.isWritten() || step.Overwrites
+	})
 	for ; len(pending) > 0; pending = pending[1:] {
 		for _, owner := range pending[0].Owners {
-			isReplaced := len(owner.Parents) == 0 && p.Graph.FindLive(owner.Key) != nil
+			isReplaced := len(owner.Parents) == 0 && p.Graph.FindLive(owner.Key) != nil && !owner.Overwrites
 			if owner.isRebuilt && !owner.isWritten() && !owner.isDisplaced && !owner.isOutsideRequest &&
 				owner.Ref.Path != kube.PathPods && !isReplaced {
 				owner.ownsRecreatedObject, pending = true, append(pending, owner)
@@ -184,6 +187,9 @@ func (p *Planner) completeStep(step *Step) {
 			Reason: fmt.Sprintf("it was changed in revision %d, after its cascade had begun",
 				step.Incarnation.GetIntactVersion().ModRevision),
 		}
+	}
+	if step.Overwrites {
+		p.convertOverwrite(step)
 	}
 	if !step.IsAbsent() {
 		return

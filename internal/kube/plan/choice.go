@@ -105,7 +105,7 @@ func (p *Planner) assignKey(key string) {
 	}
 	step := rivals[0]
 	p.steps[key] = step
-	if holder := p.Graph.FindLive(key); holder != nil {
+	if holder := p.Graph.FindLive(key); holder != nil && !step.Overwrites {
 		p.checkHolder(rivals, holder)
 	} else if len(rivals) > 1 {
 		choice := &Choice{Kind: ChoiceName, Reason: fmt.Sprintf("%d deleted objects need this name", len(rivals))}

@@ -116,6 +116,7 @@ func (p *Planner) addCandidate(step *Step) {
 	p.candidates, p.candidatesByKey[step.Key] = append(p.candidates, step), append(p.candidatesByKey[step.Key], step)
 	if step.Incarnation != nil {
 		p.byObject[step.Incarnation.GetFirst()] = step
+		p.markOverwrite(step)
 	}
 }
 

@@ -61,6 +61,8 @@ type Step struct {
 	// nothing.
 	NewUID        types.UID
 	HadDependents bool
+	// Overwrites is true if the live object of Key is another one, and gets the content of Incarnation.
+	Overwrites bool
 	// LaterOwners are those that the object got after Source. It is recreated if one of them exists.
 	LaterOwners []*graph.Incarnation
 	// MayLoseOwners recreates the object even if all its owners stay absent. ReleasesDependents sets that in its

@@ -1,0 +1,27 @@
+package plan
+
+import "github.com/voskar-cloud/revstore/internal/kube"
+
+// markOverwrite sets Overwrites if the request lets the step's absent object take over the intact holder of its name.
+func (p *Planner) markOverwrite(step *Step) {
+	if p.Request.OverwriteRecreated && p.isNameTaken(step) && step.Deleted.UID != "" {
+		holder := p.Graph.FindLive(step.Key)
+		step.Overwrites = holder.DeletionRevision == 0 && holder.UID != ""
+	}
+}
+
+// convertOverwrite turns a step with Overwrites into the restore of the live holder. From then on, only SourceUID and
+// Incarnation tell of the absent object.
+func (p *Planner) convertOverwrite(step *Step) {
+	holder := p.Graph.FindLive(step.Key).GetLastVersion()
+	object, err := kube.ReplaceIdentity(step.Key, step.Source.Object, holder.Object)
+	if err != nil {
+		step.SetFinalAction(kube.ActionConflict, "%v", err)
+		return
+	}
+	step.Source = kube.NewEntry(step.Source.KeyValue, object, nil)
+	step.Deleted, step.Latest, step.ReplacesLive = nil, nil, true
+}
+
+// IsRecreated reports whether the step's object is absent, and takes over no other.
+func (s *Step) IsRecreated() bool { return s.IsAbsent() && !s.Overwrites }
