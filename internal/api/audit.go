@@ -172,6 +172,9 @@ func (c *auditedCall) writeLine(logger *slog.Logger, method string, err error) {
 	if c.user != "" {
 		record.Add("user", c.user)
 	}
+	if reason := status.GetReason(c.ctx); reason != "" {
+		record.Add("reason", reason)
+	}
 	if c.forwardedFor != nil {
 		record.Add("forwarded_for", c.forwardedFor)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/apply"
+	memberstatus "github.com/voskar-cloud/revstore/internal/status"
 )
 
 const restoreHelp = `The plan is printed first, and applied after confirmation. Nothing is overwritten that changed in the meantime.
@@ -32,6 +33,7 @@ type restoreOptions struct {
 	includes                        []string
 	isRaw, isDryRun, skipsConflicts bool
 	usesBatches                     bool
+	reason                          string
 	verifyDelay                     time.Duration
 }
 
@@ -45,6 +47,7 @@ func (o *restoreOptions) registerFlags(command *cobra.Command) {
 	flags.BoolVar(&o.usesBatches, "in-batches", false, "write Kubernetes objects in several atomic batches, if they are too many or too frequently updated for one")
 	flags.BoolVar(&o.request.ObjectOnly, "object-only", false, "omit the objects of a Namespace or CRD, and those that the garbage collector deleted with the target")
 	flags.StringArrayVar(&o.includes, "include", nil, "write the object and the value that a name had at a revision: `[NAMESPACE/]TYPE/NAME@REVISION`")
+	flags.StringVar(&o.reason, "reason", "", "record `TEXT` in the members' audit lines of the restore")
 	registerRiskFlags(flags, &o.request)
 	command.MarkFlagsMutuallyExclusive("repeat-work", "keep-outcome")
 	flags.DurationVar(&o.verifyDelay, "wait", 3*time.Second, "time after which restored objects are checked for deletion by a controller")
@@ -107,6 +110,11 @@ func (a *app) newUndeleteCommand() *cobra.Command {
 }
 
 func (a *app) runRestore(ctx context.Context, options restoreOptions, arguments []string) error {
+	if len(options.reason) > memberstatus.MaxReasonBytes {
+		return fmt.Errorf("--reason has %d bytes, expected at most %d", len(options.reason), memberstatus.MaxReasonBytes)
+	} else if options.reason != "" {
+		ctx = memberstatus.AddReason(ctx, options.reason)
+	}
 	selected, err := a.resolveTarget(ctx, options.target, arguments)
 	if err != nil {
 		return err
