@@ -81,3 +81,15 @@ func TestDataDeletedDuringThirdPartyFinalizerIsChoice(t *testing.T) {
 	request := kube.Request{Undelete: true, Includes: map[string]int64{ownedSecretKey: choice.Revisions[0]}}
 	require.Equal(t, []string{"create secret/token", "create deployment/web"}, listDecisions(f.makePlan(keys, request)))
 }
+
+func TestUndeleteCoversDataThatLostItsOwnersOneByOne(t *testing.T) {
+	f := startFixture(t)
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	f.putObject(laterSecretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("later", deploymentOwner, statefulSetOwner)})
+	f.deletePrefix(deploymentKey)
+	f.setSecretOwners(statefulSetOwner) // The garbage collector drops the reference to the Deployment.
+	f.setSecretOwners()
+	f.deleteNamespaceInOrder(laterSecretKey)
+	f.putObject(namespaceKey, newNamespace())
+	require.Contains(t, listDecisions(f.makePlan(client.SelectKey(deploymentKey), undelete)), "create secret/later")
+}

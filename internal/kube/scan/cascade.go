@@ -207,6 +207,27 @@ func (s *scanner) readReplacedVersions(
 	s.executeReads(ctx, reads)
 }
 
+// readDroppedReferences reads all versions of a removed object between two known ones if it lost an owner reference
+// there. Only the write that dropped it shows whether the garbage collector did so.
+func (s *scanner) readDroppedReferences(ctx context.Context) {
+	var versions []*kube.Entry
+	minRevision := s.history.Revision
+	for _, object := range s.getGraph().Incarnations {
+		for index, next := range object.Versions[1:] {
+			earlier := object.Versions[index]
+			isDropped := func(reference metav1.OwnerReference) bool {
+				return !slices.ContainsFunc(next.ListOwners(),
+					func(kept metav1.OwnerReference) bool { return kept.UID == reference.UID })
+			}
+			if object.IsRemoved() && next.Version > earlier.Version+1 &&
+				slices.ContainsFunc(earlier.ListOwners(), isDropped) {
+				versions, minRevision = append(versions, next), min(minRevision, earlier.ModRevision)
+			}
+		}
+	}
+	s.readEarlierVersions(ctx, versions, minRevision)
+}
+
 // readBaseValues reads the base values of objects that were written during their cascade, and the versions that may
 // have referred to them at their deletion. Most updates during a cascade are those of Pods, which keep their
 // references.

@@ -99,6 +99,7 @@ func (s *Store) ReadGraph(ctx context.Context, request kube.Request, adapters pl
 	if roots := listRoots(); len(roots) > 0 {
 		scan.readAncestors(ctx, roots)
 		scan.readCascades(ctx, listRoots())
+		scan.readDroppedReferences(ctx)
 		if earlier := listEarlierCascades(listRoots()); len(earlier) > 0 {
 			scan.readAncestors(ctx, earlier)
 			scan.readCascades(ctx, listEarlierCascades(listRoots()))
