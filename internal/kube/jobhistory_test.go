@@ -552,3 +552,13 @@ func (j *jobFixture) requireFailureChoice() {
 	j.restoreKey(j.key, kube.Request{Undelete: true, KeepOutcome: true})
 	require.NotEmpty(j.t, readObject[*batchv1.Job](j.fixture, j.key).Status.Conditions)
 }
+
+func TestJobThatWouldFailAfterRecreationIsChoice(t *testing.T) {
+	j := startFixture(t).createJob(batchv1.JobSpec{BackoffLimit: new(int32(1))})
+	j.createPod("0", setPodTerminating, removePodFinalizers)
+	j.putStatus(batchv1.JobStatus{Failed: 1})
+	j.createPod("1", setPodFailed)
+	j.deletePrefix(j.key)
+	j.deletePrefix("/registry/pods/")
+	requireChoice(t, j.makePlan(client.SelectKey(j.key), undelete), j.key, plan.ChoiceJobFailure)
+}

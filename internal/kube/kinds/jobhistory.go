@@ -230,8 +230,12 @@ func (h *jobHistory) listOwnFailures(revision int64) []podHistory {
 func (h *jobHistory) findFailingDeletion() (revision int64) {
 	job := convertJob(h.last)
 	failure := findJobCondition(job, batchv1.JobFailed, batchv1.JobFailureTarget)
-	if limit := job.Spec.BackoffLimit; failure == nil && limit != nil &&
-		int(job.Status.Failed)+len(getUncountedPods(&job.Status).Failed) > int(*limit) {
+	exceedsLimit := func(status *batchv1.JobStatus) bool {
+		limit := job.Spec.BackoffLimit
+		return limit != nil && int(status.Failed)+len(getUncountedPods(status).Failed) > int(*limit)
+	}
+	// The recreated Job also counts the failures that the deleted one had not recorded.
+	if failure == nil && (exceedsLimit(&job.Status) || exceedsLimit(h.computeStatus(false))) {
 		failure = &batchv1.JobCondition{Reason: batchv1.JobReasonBackoffLimitExceeded}
 	}
 	if failure == nil || failure.Reason == batchv1.JobReasonDeadlineExceeded || h.job.IsDeletedAfter(graph.Container) {
