@@ -71,7 +71,9 @@ func (p *process) openReplica(identity *bootstrap.Identity, path string, repairE
 
 func (p *process) startRepair(identity *bootstrap.Identity, path string, cause error) {
 	var err error
+	p.isAwaitingRepair = true
 	p.runTask(func() { err = p.agent.WaitForRepairSource(context.Background(), cause) }, func() {
+		p.isAwaitingRepair = false
 		if err == nil {
 			err = p.openReplica(identity, path, nil)
 		}

@@ -97,6 +97,7 @@ func (c *cluster) damageLog(m *member, name string, damage func(paths []string) 
 	c.loseData(m, c.countStableVoters(), name, func() {
 		m.failingOperation = ""
 		m.disk.CancelCrash()
+		m.disk.SetFreeBytes(-1)
 		if err := damage(m.listLogFiles()); err != nil {
 			panic(err)
 		}

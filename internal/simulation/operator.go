@@ -108,9 +108,12 @@ func (c *cluster) checkRescueAdvice() {
 	if 2*len(intactVoters) > len(voterIDs) {
 		return
 	}
-	isAdvising := func(m *member) bool { return c.membership.IsVoter(m.raftID) && m.hasAdvice(rescueAdvice) }
+	isAdvising := func(m *member) bool {
+		isAwaitingRepair := m.startedProcess != nil && m.startedProcess.isAwaitingRepair
+		return c.membership.IsVoter(m.raftID) && (isAwaitingRepair || m.hasAdvice(rescueAdvice))
+	}
 	if index := slices.IndexFunc(c.members, isAdvising); index >= 0 && c.violation == nil && c.mayNeedOperator() {
-		c.recordEvent("advice to rescue, because "+string(c.members[index].process.lastStatus.Wait.Obstacle), "")
+		c.recordEvent("advice to rescue", "member %d", c.members[index].id)
 		c.violation = errRescueAdvised
 	}
 }

@@ -25,6 +25,8 @@ var suspendableWorkers = []string{"append", "apply", "fetch", "log read", "maint
 
 // process is one run of a member's agent and replica. It is their clock and network.
 type process struct {
+	// isAwaitingRepair reports that the process has no replica, and advises a rescue in its log.
+	isAwaitingRepair bool
 	member     *member
 	fileSystem vfs.FS
 	agent      *bootstrap.Agent
