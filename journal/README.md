@@ -40,6 +40,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [snapshot-transfer](snapshot-transfer.md): Resumable copying of a member's storage.
 - [consensus-structure](consensus-structure.md): The packages of consensus, and their invariant checks.
 - [cluster-version](cluster-version.md): Changing commands and formats in a rolling upgrade.
+- [unattended-recovery](unattended-recovery.md): Recovery after a power loss without a ritual.
 
 ## State machine
 
@@ -51,6 +52,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [commit-notice](commit-notice.md): Ageing history and leases from the commit.
 - [restore-revisions](restore-revisions.md): One revision for each restored key.
 - [history-gaps](history-gaps.md): Times before an import or the restore of a backup.
+- [lease-checkpoints](lease-checkpoints.md): Leases in checkpoints and restarts.
 
 ## Storage
 
@@ -62,6 +64,8 @@ Each entry records a design decision: the problem, the options with their measur
 - [lists-and-shapes](lists-and-shapes.md): Paged lists, large responses and extreme data.
 - [page-pipeline](page-pipeline.md): Cheaper value loads, and sending a page while it is read.
 - [background-io](background-io.md): The effect of background disk work on tail latency.
+- [history-reads](history-reads.md): History reads behind unrelated history.
+- [raw-files](raw-files.md): Expiry of incompressible values.
 
 ## Watches and the network
 
@@ -73,6 +77,10 @@ Each entry records a design decision: the problem, the options with their measur
 - [proxy](proxy.md): The delta stream and the proxy.
 - [proxy-cost](proxy-cost.md): The cost of an event in a proxy, and history that it lacks.
 - [grpc-server](grpc-server.md): Replacing grpc-go's server.
+- [cold-starts](cold-starts.md): RangeStream and a proxy's warm-up.
+- [consistent-lists](consistent-lists.md): Progress notifications for consistent lists.
+- [gateway-and-cache](gateway-and-cache.md): The JSON gateway and the Go cache on small and large inputs.
+- [watch-path](watch-path.md): The watch path for a large control plane.
 
 ## Overload and limits
 
@@ -86,6 +94,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [client-fairness](client-fairness.md): Keeping a flood from delaying or refusing other connections.
 - [disk-reserve](disk-reserve.md): Recovering from a full disk.
 - [file-descriptors](file-descriptors.md): Dividing descriptors between storage and connections.
+- [refusals](refusals.md): Refusals, and what clients do with them.
 
 ## Kubernetes and operations
 
@@ -96,3 +105,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [live-migration](live-migration.md): Replacing a running etcd, and the export back to it.
 - [access-control](access-control.md): Checks of client and peer certificates.
 - [etcd-behaviour](etcd-behaviour.md): etcd's flags, gateway and monitoring, and hidden revisions.
+- [archive](archive.md): The archive: a base, and then events.
+- [fleet-tools](fleet-tools.md): Releases, `revctl doctor` and `revctl kubeadm`.
+- [rewind-planner](rewind-planner.md): Planning rewinds by rules on a graph of incarnations.
+- [users-and-roles](users-and-roles.md): Users, roles, locks and elections.
