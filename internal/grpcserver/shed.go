@@ -101,6 +101,15 @@ func (s *Stream) MustMove() bool {
 	return trial != nil && (trial.result == hasOtherEndpoints || trial.result == isUndecided && s.admittedEpoch != trial.epoch)
 }
 
+// convertOverload lets a client repeat a call elsewhere that has waited in vain. Neither error has had an effect.
+func (s *Stream) convertOverload(err error) error {
+	config := &s.connection.server.config
+	if err != nil && s.method != nil && errors.Is(err, config.OverloadError) && s.isOnTrial() {
+		return config.Shed.Error
+	}
+	return err
+}
+
 // recordEarlyFailure is called for a call that fails before it has a handler.
 func (s *Stream) recordEarlyFailure(err error) {
 	if c := s.connection; c.trial != nil && !errors.Is(err, c.server.config.Shed.Error) {

@@ -1,11 +1,21 @@
 package grpcserver
 
 import (
+	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 // sendAttempts sends a request attemptCount times, and returns the number of refusals.
@@ -59,4 +69,24 @@ func TestUnexpectedConnectionReleasesItsHostsGroup(t *testing.T) {
 
 	table.expectConnection(now, host)
 	require.Nil(t, table.matchConnection(now.Add(2*reconnectTimeout), host))
+}
+
+func TestOverloadIsRetriableWhileClientMayLeave(t *testing.T) {
+	errShed := status.Error(codes.Unavailable, "shed")
+	server := newTestServer(t)
+	var epoch atomic.Uint64
+	server.config.Shed = ShedConfig{GetEpoch: epoch.Load, ClientKey: "retries", Error: errShed}
+	server.methods[unaryMethod].isShed = true
+	server.handleUnary = func(context.Context, mem.BufferSlice) (any, error) {
+		epoch.Store(1)
+		return nil, errOverloaded
+	}
+	connection, err := grpc.NewClient(server.getAddress(t), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
+	sendCall := func(ctx context.Context) error {
+		return connection.Invoke(ctx, unaryMethod, wrapBytes(nil), new(mem.BufferSlice), grpc.ForceCodecV2(wire.Codec{}))
+	}
+	require.ErrorIs(t, sendCall(metadata.AppendToOutgoingContext(t.Context(), "retries", "true")), errShed)
+	require.ErrorIs(t, sendCall(t.Context()), errOverloaded)
 }

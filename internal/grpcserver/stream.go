@@ -224,7 +224,7 @@ func (s *Stream) failCall(err error) {
 // finishCall makes err the status that follows the unsent messages, unless the call has one.
 func (s *Stream) finishCall(err error) {
 	if !s.isFinished {
-		s.result = err
+		s.result = s.convertOverload(err)
 		s.stopMessages()
 		s.scheduleOutput()
 	}
