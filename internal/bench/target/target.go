@@ -226,7 +226,9 @@ func NewClient(endpoints []string, tlsConfig *tls.Config, options ...grpc.DialOp
 		Endpoints: endpoints, TLS: tlsConfig, Logger: zap.NewNop(),
 		// gRPC's default backoff grows to two minutes, which would keep clients off a restarted node.
 		DialOptions: append(options, grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff: backoff.Config{BaseDelay: rpc.RetryDelay, Multiplier: 2, MaxDelay: 4 * rpc.RetryDelay}, MinConnectTimeout: 5 * time.Second,
+			Backoff: backoff.Config{BaseDelay: rpc.RetryDelay, Multiplier: 2, MaxDelay: 4 * rpc.RetryDelay},
+			// This is gRPC's default, which ConnectParams would replace by zero.
+			MinConnectTimeout: 20 * time.Second,
 		})),
 		DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 10 * time.Second,
 	})
