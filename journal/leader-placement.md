@@ -1,6 +1,6 @@
 # Moving work off a slow machine
 
-This code was [removed later](removed-speed-changes.md).
+This code was [removed later](removed-speed-changes.md). [slow-members.md](slow-members.md) describes its successor.
 
 ## Problem
 

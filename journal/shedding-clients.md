@@ -1,0 +1,45 @@
+# Moving clients off a slow member
+
+## Problem
+
+clientv3 sends each call to the next ready endpoint, so one [slow member](slow-members.md) of five sets the p99 of all
+clients. A client whose only endpoint it is must still be served, and nothing that a client sends names its endpoints: even
+`:authority` is the endpoint's own.
+
+## Options
+
+kube-apiserver 1.37 on three members with mutual TLS, 100 requests/s, of which 95 create a ConfigMap and 5 list. One follower
+runs 10% of the time for 20 s. One API server lists all members, and one only the slow member. p50 / p90 / p99 in ms from 2 s
+after the start, one run each; the healthy p99 is 4 to 7.
+
+| Mechanism | All endpoints | Only the slow one |
+|---|---|---|
+| None | 2 / 66 / 91 | 44 / 85 / 93 |
+| Refuse each call with the error that clientv3 retries, and serve it when it returns | 2 / 84 / 135 | 45 / 85 / 93 |
+| GOAWAY, and delay the next handshake | 2 / 2 / 5 | 5,112 / 9,023 / 9,915, and 923 failed requests |
+| **Refuse until the retries are seen to leave, then GOAWAY and delay** | 2 / 2 / 17 | 45 / 85 / 94; p99 392 in the first 2 s |
+
+A refusal from a paused process takes as long as an answer, so refusals alone are worse than nothing. The first two are the
+chosen code without its call of `announceDrain`, and with that call in place of `endpointTrial.handleCall`.
+
+| Not built | Reason |
+|---|---|
+| Reset the stream as refused | gRPC repeats a call only once, so two slow members would fail writes |
+| Close the new connection | The client backs off for up to two minutes, and its next connection is not recognizable |
+| gRPC's health checks | clientv3 does not enable them |
+| Ask the other members for their clients' addresses | Every stacked API server is 127.0.0.1 |
+
+## Details that were wrong first
+
+- Rounds of pings for a whole connection took over 2 s on a member that ran 10% of the time. Each sample now has its own two.
+- A retry that admission refused by its headers, or a call that its client had cancelled, looked like a departure. That
+  could have delayed the handshake of a client without another endpoint.
+- revbench's connect timeout of 5 s made its clients redial, and be refused, every 5 s. It now has gRPC's 20 s, as
+  kube-apiserver does. Any client with a shorter one is tried again that often.
+- Writes behind the window of a member with a narrow link failed with `too many requests` after 5 s, 600 in each run. They
+  now get the error that clientv3 retries.
+
+## Limits
+
+A connection that replaces a drained one is recognized only by its host, and by arriving within a second. If more arrive than
+were drained, all are served. A new client can still take the place of one that did not reconnect, and wait for 15 s.
