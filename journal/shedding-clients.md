@@ -31,7 +31,10 @@ chosen code without its call of `announceDrain`, and with that call in place of 
 
 ## Details that were wrong first
 
-- Rounds of pings for a whole connection took over 2 s on a member that ran 10% of the time. Each sample now has its own two.
+- Rounds of pings for a whole connection took over 2 s on a member that ran 10% of the time. Each sample now has its own.
+- Two pings, 80 ms apart, locked out 17 of 24 single-endpoint clients for 15 s when client and member were paused together: on
+  resumption the second acknowledgement overtook the retry, and a late retry did not revoke its departure. There are now six
+  pings, 30 ms apart, and it does: 0 of 24 were locked out. The tables were measured before that change, which lengthens each trial.
 - A retry that admission refused by its headers, or a call that its client had cancelled, looked like a departure. That
   could have delayed the handshake of a client without another endpoint.
 - revbench's connect timeout of 5 s made its clients redial, and be refused, every 5 s. It now has gRPC's 20 s, as

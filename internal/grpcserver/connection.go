@@ -65,6 +65,8 @@ type connection struct {
 	congestion          congestionState
 	// trial is nil unless the server sheds its clients.
 	trial *endpointTrial
+	// successors is set once the trial has drained the connection.
+	successors *reconnectionGroup
 
 	// output holds the frames for the next write. framer appends to it.
 	output        outputQueue

@@ -4,22 +4,22 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/maphash"
+	"slices"
 	"time"
 )
 
 const (
-	// retryTimeout is the time that a client gets for a retry after it has read a refusal. clientv3 waits up to 28 ms.
-	retryTimeout = 80 * time.Millisecond
+	// A request has departed if it has not returned within departurePingCount round trips, pingInterval apart. A timer
+	// alone would also count pauses and stalls. clientv3 starts its backoff, waits up to 28 ms, and sends the retry. Each of
+	// these can lose a race against one acknowledgement, if the client is paused too.
+	departurePingCount = 6
+	pingInterval       = 30 * time.Millisecond
 	// minRefusalTimeout is the remaining time that a call needs for a refusal.
 	minRefusalTimeout = 500 * time.Millisecond
 )
 
-// Two pings enclose retryTimeout, because a timer alone would also count the pauses of the server and the stalls of the
-// network. Their payload is one of these tags and the id of the refused stream.
-const (
-	refusalPingTag uint32 = 0x73686401 + iota
-	departurePingTag
-)
+// trialPingTag and the id of the refused stream form the payload of those pings.
+const trialPingTag uint32 = 0x73686564
 
 var requestSeed = maphash.MakeSeed()
 
@@ -78,12 +78,16 @@ func (s *Stream) shedCall(request []byte) (isRefused bool) {
 	if trial == nil || len(request) > smallMessageBytes {
 		return false
 	}
+	key := requestKey{s.method, maphash.Bytes(requestSeed, request)}
+	if c.successors != nil && slices.Contains(trial.departedKeys, key) {
+		c.successors.isAmbiguous.Store(true) // The drain was premature.
+	}
 	isRefused, isSample := trial.handleCall(trialCall{
-		key: requestKey{s.method, maphash.Bytes(requestSeed, request)}, streamID: s.id,
+		key: key, streamID: s.id,
 		isUnary: s.method.handleUnary != nil, canRetry: s.deadline.IsZero() || time.Until(s.deadline) >= minRefusalTimeout,
 	})
 	if isSample {
-		c.sendTrialPing(refusalPingTag, s.id)
+		c.sendTrialPing(s.id)
 	}
 	if isRefused {
 		c.server.metrics.shedCalls.Inc()
@@ -117,9 +121,9 @@ func (s *Stream) recordEarlyFailure(err error) {
 	}
 }
 
-func (c *connection) sendTrialPing(tag, streamID uint32) {
+func (c *connection) sendTrialPing(streamID uint32) {
 	var payload [8]byte
-	binary.BigEndian.PutUint32(payload[:], tag)
+	binary.BigEndian.PutUint32(payload[:], trialPingTag)
 	binary.BigEndian.PutUint32(payload[4:], streamID)
 	_ = c.framer.WritePing(false, payload)
 }
@@ -129,17 +133,18 @@ func (c *connection) handleTrialPing(payload [8]byte) {
 	tag, streamID := binary.BigEndian.Uint32(payload[:]), binary.BigEndian.Uint32(payload[4:])
 	trial := c.trial
 	sample := trial.findSample(streamID)
-	if sample == nil || sample.awaitedTag != tag || c.state != stateOpen {
+	if tag != trialPingTag || sample == nil || sample.isWaiting || c.state != stateOpen {
 		return
 	}
-	if tag == refusalPingTag || c.hasDelayedCall(sample.lastStreamID) {
-		sample.awaitedTag = 0
-		time.AfterFunc(retryTimeout, func() {
+	sample.pingCount++
+	if sample.pingCount < departurePingCount || c.hasDelayedCall(sample.lastStreamID) {
+		sample.isWaiting = true
+		time.AfterFunc(pingInterval, func() {
 			c.mutex.Lock()
 			defer c.flushAndUnlock()
-			sample.awaitedTag, sample.lastStreamID = departurePingTag, c.lastStreamID
+			sample.isWaiting, sample.lastStreamID = false, c.lastStreamID
 			if c.state == stateOpen {
-				c.sendTrialPing(departurePingTag, streamID)
+				c.sendTrialPing(streamID)
 			}
 		})
 		return
@@ -147,7 +152,7 @@ func (c *connection) handleTrialPing(payload [8]byte) {
 	trial.recordDeparture(sample)
 	if trial.result == hasOtherEndpoints && trial.epoch == c.server.getShedEpoch() {
 		c.server.metrics.shedConnections.Inc()
-		c.server.reconnections.expectConnection(time.Now(), c.accepted.RemoteAddr())
+		c.successors = c.server.reconnections.expectConnection(time.Now(), c.accepted.RemoteAddr())
 		c.announceDrain()
 	}
 }

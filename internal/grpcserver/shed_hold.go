@@ -36,7 +36,7 @@ func getHost(address net.Addr) string {
 	return host
 }
 
-func (t *reconnectionTable) expectConnection(now time.Time, address net.Addr) {
+func (t *reconnectionTable) expectConnection(now time.Time, address net.Addr) *reconnectionGroup {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.groups, func(_ string, group *reconnectionGroup) bool { return now.After(group.endTime) })
@@ -46,6 +46,7 @@ func (t *reconnectionTable) expectConnection(now time.Time, address net.Addr) {
 	}
 	t.groups[host].expectedCount++
 	t.groups[host].endTime = now.Add(reconnectTimeout)
+	return t.groups[host]
 }
 
 // matchConnection returns nil unless a new connection from address may replace a shed one.

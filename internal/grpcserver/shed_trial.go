@@ -39,18 +39,22 @@ type trialCall struct {
 type trialSample struct {
 	key      requestKey
 	streamID uint32
-	// awaitedTag, unless it is zero, is that of the ping in flight. lastStreamID was the connection's when that was sent.
-	awaitedTag, lastStreamID uint32
+	// pingCount counts the acknowledged pings. The next is in flight unless isWaiting. lastStreamID was the connection's
+	// when it was sent.
+	pingCount    int
+	isWaiting    bool
+	lastStreamID uint32
 }
 
 // endpointTrial finds out whether the client of a connection has another endpoint that serves it. All calls are refused
 // meanwhile, not only the samples: two slow members must not each take the other for that endpoint.
 type endpointTrial struct {
-	epoch                       uint64
-	result                      trialResult
-	refusalCounts               map[requestKey]int
-	samples                     []*trialSample
-	returnCount, departureCount int
+	epoch         uint64
+	result        trialResult
+	refusalCounts map[requestKey]int
+	samples       []*trialSample
+	departedKeys  []requestKey
+	returnCount   int
 }
 
 func newEndpointTrial(epoch uint64) *endpointTrial {
@@ -65,9 +69,11 @@ func (t *endpointTrial) handleCall(call trialCall) (isRefused, isSample bool) {
 	if len(t.refusalCounts) >= maxRefusedKeyCount {
 		clear(t.refusalCounts)
 	}
-	refusalCount, sampleCount := t.refusalCounts[call.key], len(t.samples)
+	refusalCount, sampleCount := t.refusalCounts[call.key], len(t.samples)+len(t.departedKeys)
 	t.samples = slices.DeleteFunc(t.samples, func(sample *trialSample) bool { return sample.key == call.key })
-	isSample = len(t.samples) < sampleCount
+	// A late retry revokes its departure.
+	t.departedKeys = slices.DeleteFunc(t.departedKeys, func(key requestKey) bool { return key == call.key })
+	isSample = len(t.samples)+len(t.departedKeys) < sampleCount
 	if refusalCount >= maxRefusalCount || !call.canRetry {
 		delete(t.refusalCounts, call.key)
 		if isSample {
@@ -79,9 +85,9 @@ func (t *endpointTrial) handleCall(call trialCall) (isRefused, isSample bool) {
 		return false, false
 	}
 	t.refusalCounts[call.key]++
-	hasRoom := t.result == isUndecided && sampleCount+t.returnCount+t.departureCount < maxTrialSampleCount
+	hasRoom := t.result == isUndecided && sampleCount+t.returnCount < maxTrialSampleCount
 	if isSample = isSample || call.isUnary && refusalCount == 0 && hasRoom; isSample {
-		t.samples = append(t.samples, &trialSample{key: call.key, streamID: call.streamID, awaitedTag: refusalPingTag})
+		t.samples = append(t.samples, &trialSample{key: call.key, streamID: call.streamID})
 	}
 	return true, isSample
 }
@@ -109,8 +115,9 @@ func (t *endpointTrial) discardSample(streamID uint32) {
 // recordDeparture records that sample has not returned in time.
 func (t *endpointTrial) recordDeparture(sample *trialSample) {
 	t.discardSample(sample.streamID)
-	t.departureCount++
-	if t.departureCount > maxTrialSampleCount-minReturnCount || len(t.samples) == 0 && t.departureCount >= minDepartureCount {
+	t.departedKeys = append(t.departedKeys, sample.key)
+	departureCount := len(t.departedKeys)
+	if departureCount > maxTrialSampleCount-minReturnCount || len(t.samples) == 0 && departureCount >= minDepartureCount {
 		t.result, t.samples = hasOtherEndpoints, nil
 	}
 }

@@ -90,3 +90,15 @@ func TestOverloadIsRetriableWhileClientMayLeave(t *testing.T) {
 	require.ErrorIs(t, sendCall(metadata.AppendToOutgoingContext(t.Context(), "retries", "true")), errShed)
 	require.ErrorIs(t, sendCall(t.Context()), errOverloaded)
 }
+
+func TestLateRetryRevokesItsDeparture(t *testing.T) {
+	trial := newEndpointTrial(1)
+	for request := range uint64(minDepartureCount) {
+		sendAttempts(trial, request, 1)
+		if sample := trial.findSample(uint32(request)); sample != nil {
+			trial.recordDeparture(sample)
+		}
+		sendAttempts(trial, request, maxRefusalCount)
+	}
+	require.Equal(t, lacksOtherEndpoints, trial.result)
+}
