@@ -14,8 +14,8 @@ const (
 	guaranteedCost = 4
 	// SmallWriteBytes is the size below which a write, such as that of a Node Lease, does not wait for large ones.
 	SmallWriteBytes = 2 << 10
-	// Such writes take at most smallWindowEighths of the window, beside the proposals of low-volume clients.
-	smallWindowEighths = 3
+	// Such writes fill at most smallWindowEighths of the window, together with the proposals of low-volume clients.
+	smallWindowEighths = 7
 	// After a small write, this many of its client's writes are decoded, whose size the headers do not show.
 	decodedWritesPerSmallWrite = 64
 )
@@ -28,16 +28,17 @@ type fairnessState struct {
 	// expeditedCost covers the proposals that are expedited for their client, and smallCost those for their size.
 	expeditedCost, smallCost int64
 	maxLowVolumeCost         atomic.Int64
-	// largeCost is the part of totalCost from proposals of bytesPerCost or more. isMostlyLarge is set if that is most.
-	largeCost     int64
-	isMostlyLarge atomic.Bool
+	// excessLargeBytes is the size of the proposals of bytesPerCost or more, less that of the others. isMostlyLarge is
+	// set while it is positive.
+	excessLargeBytes int64
+	isMostlyLarge    atomic.Bool
 }
 
 // Charge is what one incomplete proposal counts against its client.
 type Charge struct {
-	client      *Client
-	cost        int32
-	IsExpedited bool
+	client          *Client
+	cost, sizeBytes int32
+	IsExpedited     bool
 	// isSmall is set if the proposal is expedited for its size.
 	isSmall bool
 }
@@ -55,15 +56,16 @@ func (c *Controller) IsExemptFromEarlyRefusal(client *Client) bool {
 		return false
 	}
 	isQueueFull := c.isQueueFull.Load()
+	isRefusing := isQueueFull || c.unreadCount.Load() > 0
 	return c.IsLowVolume(client, 0) || client.pendingCost.Load() == 0 && !client.HasInputBacklog.Load() && !isQueueFull ||
-		isQueueFull && c.fairness.isMostlyLarge.Load() && client.remainingDecodeCount.Add(-1) >= 0
+		isRefusing && c.fairness.isMostlyLarge.Load() && client.remainingDecodeCount.Add(-1) >= 0
 }
 
 func getCost(sizeBytes int) int64 { return int64(1 + sizeBytes/bytesPerCost) }
 
 // NewCharge returns the charge of a proposal of sizeBytes. isBacklogged reports that the window or the memory is full.
 func (c *Controller) NewCharge(client *Client, sizeBytes int, isBacklogged bool) Charge {
-	charge := Charge{client: client, cost: int32(getCost(sizeBytes))}
+	charge := Charge{client: client, cost: int32(getCost(sizeBytes)), sizeBytes: int32(sizeBytes)}
 	isSmall := client != nil && sizeBytes < SmallWriteBytes
 	if isSmall && client.remainingDecodeCount.Load() < decodedWritesPerSmallWrite {
 		client.remainingDecodeCount.Store(decodedWritesPerSmallWrite)
@@ -71,7 +73,8 @@ func (c *Controller) NewCharge(client *Client, sizeBytes int, isBacklogged bool)
 	if !isBacklogged && !c.isQueueFull.Load() {
 		return charge
 	}
-	if isSmall && c.fairness.isMostlyLarge.Load() && c.fairness.smallCost < c.windowCount.Load()*smallWindowEighths/8 {
+	hasRoom := c.fairness.smallCost+c.fairness.expeditedCost < c.windowCount.Load()*smallWindowEighths/8
+	if isSmall && hasRoom && c.fairness.isMostlyLarge.Load() {
 		charge.IsExpedited, charge.isSmall = true, true
 	}
 	if charge.IsExpedited || !c.IsLowVolume(client, sizeBytes) {
@@ -110,10 +113,12 @@ func (f *fairnessState) addCost(charge Charge, cost int64) {
 	clientCost := charge.client.pendingCost.Add(cost)
 	f.totalCost += cost
 	f.totalSquaredCost += cost * (2*clientCost - cost)
-	if charge.cost > 1 {
-		f.largeCost += cost
+	if addedBytes := cost / int64(charge.cost) * int64(charge.sizeBytes); charge.cost > 1 {
+		f.excessLargeBytes += addedBytes
+	} else {
+		f.excessLargeBytes -= addedBytes
 	}
-	if isMostlyLarge := 2*f.largeCost > f.totalCost; isMostlyLarge != f.isMostlyLarge.Load() {
+	if isMostlyLarge := f.excessLargeBytes > 0; isMostlyLarge != f.isMostlyLarge.Load() {
 		f.isMostlyLarge.Store(isMostlyLarge)
 	}
 	maxCost := f.totalSquaredCost / max(f.totalCost, 1) / lowVolumeDivisor

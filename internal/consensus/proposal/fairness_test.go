@@ -100,7 +100,7 @@ func TestSmallWritesBypassLargeOnesOfTheSameClient(t *testing.T) {
 		require.Zero(t, fillQueue(queue, large))
 		require.True(t, queue.controller.IsExemptFromEarlyRefusal(client))
 	}
-	require.Less(t, fillQueue(queue, small), fairnessWindowCount/2)
+	require.Less(t, fillQueue(queue, small), fairnessWindowCount)
 	require.NoError(t, queue.AddProposal(0, newClientProposal(700, false)), "small writes leave room for other clients")
 	require.NoError(t, queue.CheckInvariants())
 }
@@ -120,4 +120,24 @@ func TestOvertakenLargeProposalIsResentOnlyAfterLargeOnesStall(t *testing.T) {
 	require.Empty(t, applySmallProposal(0))
 	require.Empty(t, applySmallProposal(time.Second/2))
 	require.Equal(t, []uint64{1}, applySmallProposal(time.Second))
+}
+
+func TestSmallWritesBypassFewerLargeOnes(t *testing.T) {
+	queue, large := newFairnessQueue(), newClientProposal(10<<10, false)
+	small := large
+	small.CommandBytes = 700
+	for range fairnessWindowCount {
+		for _, proposed := range []Proposal{large, small, small, small, small} {
+			require.NoError(t, queue.AddProposal(0, proposed))
+		}
+	}
+	sendForwards(queue, 0)
+	queue.failMatching(func(pending *pendingProposal) error {
+		if pending.charge.IsExpedited {
+			return request.ErrUnknownOutcome
+		}
+		return nil
+	})
+	require.NoError(t, queue.AddProposal(0, small))
+	require.Contains(t, sendForwards(queue, 0), queue.lastSequence)
 }
