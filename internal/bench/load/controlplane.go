@@ -166,20 +166,16 @@ func (w *controlPlaneWorkload) yieldPreloadItems(yield func(preloadItem) bool) {
 	}
 }
 
-// tryStartWrite replaces a busy object with one of the same kind, so that latency does not change the mix.
-func (w *controlPlaneWorkload) tryStartWrite(at schedule, slot int, random *rand.Rand) (isStarted bool) {
-	for drawCount := 0; drawCount < maxBusyDrawCount && !isStarted; drawCount++ {
-		switch kind := slot / w.session.config.ShareCount; kind {
-		case podResource:
-			isStarted = w.tryStartPodWrite(at, random)
-		case eventResource:
-			w.startEventCreate(at)
-			isStarted = true
-		default:
-			isStarted = w.tryStartUpdate(at, kind, random.IntN(len(w.objects[kind])))
-		}
+func (w *controlPlaneWorkload) tryStartWrite(at schedule, slot int, random *rand.Rand) bool {
+	switch kind := slot / w.session.config.ShareCount; kind {
+	case podResource:
+		return w.tryStartPodWrite(at, random)
+	case eventResource:
+		w.startEventCreate(at)
+		return true
+	default:
+		return w.tryStartUpdate(at, kind, random.IntN(len(w.objects[kind])))
 	}
-	return isStarted
 }
 
 func (w *controlPlaneWorkload) tryStartUpdate(at schedule, kind, position int) bool {

@@ -65,7 +65,10 @@ func (s *Session) runSender(step *result.StepRecord, rate float64, endTime *atom
 		// A busy object is replaced by a new draw. Waiting for it would measure a client-side
 		// queue, and writing to it would measure conflicts.
 		for drawCount := 1; !s.workload.tryStartWrite(at, slot, random) && s.ctx.Err() == nil; drawCount++ {
-			if slot = s.getOwnSlot(pickSlot()); drawCount%maxBusyDrawCount == 0 {
+			if !s.config.IsControlPlane() { // There a slot is a kind, and another one would change the mix.
+				slot = s.getOwnSlot(pickSlot())
+			}
+			if drawCount%maxBusyDrawCount == 0 {
 				s.batcher.CloseBatch()
 				timing.Sleep(busyDelay)
 				s.batcher.OpenBatch()
