@@ -14,11 +14,9 @@ Commit `0675797` removed each change that no fix needed, and restored the publis
 | LZ4 blocks, and the changed congestion detector | [watch-batches](watch-batches.md#lz4-in-place-of-the-fixed-tokens), [response-compression](response-compression.md#a-client-without-a-processor) |
 | Shared pages and the guaranteed read slot | [watch-catch-up](watch-catch-up.md#a-guaranteed-slot) |
 | Concurrent preparation and raw socket reads in proxies | [proxy-cost](proxy-cost.md) |
-| Reused peer buffers | [garbage-collection](garbage-collection.md) |
 | Moving leadership off a slow machine | [leader-placement](leader-placement.md) |
-| The shorter overload queue, and refusing the initial backlog | [overload-tail](overload-tail.md) |
 | The tuning of the generator | [load-generator](load-generator.md#a-fourth-profile) |
 
-The [scorecard](scorecard.md) was measured with them. LZ4 blocks, the detector, concurrent preparation, the eviction of taken events and the tolerance for a large catch-up have [returned](watch-path.md#the-returned-changes).
+The [scorecard](scorecard.md) was measured with them. [Reused peer buffers](large-values.md) and [the shorter overload queue](proposal-intake.md#the-shorter-overload-queue) have returned. LZ4 blocks, the detector, concurrent preparation, the eviction of taken events and the tolerance for a large catch-up have [returned](watch-path.md#the-returned-changes).
 
 Three changes looked like speed work and stayed, because they keep promises: a proxy's read-ahead of history, without which a resuming watcher never catches up; the limit on forwarded calls, which bounds memory; and [fairness between clients](client-fairness.md).
