@@ -83,8 +83,8 @@ func (c *Client) ListVersions(ctx context.Context, keys Keys, options ListOption
 	}
 }
 
-// HistoryGapError reports a time for which the store's state is unknown: one before an import, or between a backup and
-// its restore.
+// HistoryGapError reports a time for which the store's state is unknown: one before an import, between a backup
+// and its restore, or among the writes that lost members held.
 type HistoryGapError struct {
 	Gap *historypb.HistoryGap
 }

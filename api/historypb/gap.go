@@ -9,8 +9,8 @@ func FormatTime(instant time.Time) string { return instant.UTC().Format(time.RFC
 func (x *HistoryGap) DescribeBounds(formatTime func(time.Time) string) string {
 	text := "the state before the import or cutover is unknown; the earliest valid time is "
 	if x.GetStartUnixNanos() != 0 {
-		text = "the state between the last write of the backup, at " + formatTime(time.Unix(0, x.GetStartUnixNanos())) +
-			", and its restore is unknown; the earliest valid time after that is "
+		text = "the state between the last surviving write, at " + formatTime(time.Unix(0, x.GetStartUnixNanos())) +
+			", and the restore or recovery is unknown; the earliest valid time after that is "
 	}
 	if x.GetEndUnixNanos() == 0 {
 		return text + "not recorded yet"

@@ -264,6 +264,31 @@ func TestResolveTimeRefusesTimesWithUnknownState(t *testing.T) {
 	f.requireGap(15*time.Minute, 2000, 10*time.Minute, 19*time.Minute)
 }
 
+func TestResolveTimeRefusesTimesOfLostWrites(t *testing.T) {
+	f := newFixture(t)
+	applyAt := func(offset time.Duration, followsLoss bool, commands ...[]byte) int64 {
+		batch := mvcc.Batch{UnixNanos: startTime.Add(offset).UnixNano(), FollowsLoss: followsLoss, Commands: commands}
+		_, err := f.Apply([]mvcc.Batch{batch})
+		require.NoError(t, err)
+		return int64(f.GetRevision())
+	}
+	put := encodeOperations(t, newPut("a", ""))
+	expectedRevisions := map[time.Duration]int64{
+		90 * time.Second: applyAt(time.Minute, false, mvcc.EncodeClusterVersion(clusterversion.V5), put),
+		2 * time.Minute:  applyAt(2*time.Minute, false, put),
+		4 * time.Minute:  applyAt(4*time.Minute, true),
+		5 * time.Minute:  applyAt(5*time.Minute, false, put),
+		8 * time.Minute:  applyAt(7*time.Minute, true),
+	}
+	f.requireGap(3*time.Minute, expectedRevisions[4*time.Minute], 2*time.Minute, 4*time.Minute)
+	f.requireGap(7*time.Minute-1, expectedRevisions[8*time.Minute], 5*time.Minute, 7*time.Minute)
+	for offset, expected := range expectedRevisions {
+		revision, err := f.resolveTime(offset)
+		require.NoError(t, err)
+		require.Equal(t, expected, revision)
+	}
+}
+
 func TestStartOfRestoredClusterSurvivesRestartAfterOutage(t *testing.T) {
 	f := newFixture(t)
 	applyAt := func(offset, elapsed time.Duration, commands ...[]byte) {

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"cmp"
+	"sort"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -81,8 +82,13 @@ func (v *sharedView) checkTime(unixNanos int64, header kv.RevisionHeader) error 
 	if header.CommitUnixNanos != 0 {
 		// Clients show a commit time rounded up to a millisecond.
 		gap.StartUnixNanos = time.Unix(0, header.CommitUnixNanos-1).Truncate(time.Millisecond).Add(time.Millisecond).UnixNano()
-		isJump, err := v.isJump(header.Revision)
-		if err != nil || !isJump || unixNanos <= gap.StartUnixNanos {
+		if unixNanos <= gap.StartUnixNanos {
+			return nil
+		}
+		if err := v.checkLostRevisions(header.Revision, gap.StartUnixNanos); err != nil {
+			return err
+		}
+		if isJump, err := v.isJump(header.Revision); err != nil || !isJump {
 			return err
 		}
 	}
@@ -97,6 +103,28 @@ func (v *sharedView) checkTime(unixNanos int64, header kv.RevisionHeader) error 
 		return nil
 	}
 	return newHistoryGapError(gap)
+}
+
+// checkLostRevisions refuses the times after startUnixNanos that select revision, if its successors were skipped. Only
+// skipLostRevisions dates a jump later than its predecessor, and the lost writes can be from any time in between.
+func (r reader) checkLostRevisions(revision kv.Revision, startUnixNanos int64) error {
+	if revision >= r.window.jumpRevision {
+		return nil
+	}
+	// The header of a skipped revision is that of the last one before the jump.
+	next, err := r.GetHeader(revision + 1)
+	if err != nil || next.Revision != revision {
+		return err
+	}
+	skippedCount := sort.Search(int(r.window.jumpRevision-revision), func(index int) bool {
+		header, headerErr := r.GetHeader(revision + 1 + kv.Revision(index))
+		err = cmp.Or(err, headerErr)
+		return header.Revision != revision
+	})
+	jump, jumpErr := r.GetHeader(revision + 1 + kv.Revision(skippedCount))
+	return cmp.Or(err, jumpErr, newHistoryGapError(&historypb.HistoryGap{
+		Revision: int64(jump.Revision), StartUnixNanos: startUnixNanos, EndUnixNanos: jump.CommitUnixNanos,
+	}))
 }
 
 // checkSuccessorTime refuses a time that selects revision only because the next one is dated after clusterUnixNanos, the
