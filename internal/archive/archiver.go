@@ -156,7 +156,7 @@ func (a *archiver) loadStatus(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	if a.status.Newest == nil || newest.BaseSequence != a.status.Newest.BaseSequence || a.hasGap {
+	if a.status.Newest == nil || newest.BaseSequence != a.status.Newest.BaseSequence || a.needsBase() {
 		bases, err := a.reader.listBases(ctx, newest)
 		if err != nil {
 			return err

@@ -164,16 +164,21 @@ func (a *archiver) startUpload(ctx context.Context) {
 func (a *archiver) startUploadIfDue(ctx context.Context, now time.Time) {
 	current := a.status.Bases[len(a.status.Bases)-1]
 	isDue := now.Sub(current.Time) >= min(maxBaseInterval, a.Retention) ||
-		a.status.Newest.ChangeBytes >= max(minChangeBytes, changesPerBase*current.Base.GetSizeBytes()) ||
-		!slices.Equal(current.Base.Recipients, a.Recipients.ListKeys())
+		a.status.Newest.ChangeBytes >= max(minChangeBytes, changesPerBase*current.Base.GetSizeBytes())
 	if isDue && a.upload == nil && time.Now().After(a.nextUploadTime) {
 		a.startUpload(ctx)
 	}
 }
 
-// getCompletedBase returns a copy of the base of a.upload, or nil. After a gap it starts one and waits for it.
+// needsBase reports whether the next point must have a base. Changes that are encrypted to other keys than their base
+// would make every point up to the next base unreadable with either key alone.
+func (a *archiver) needsBase() bool {
+	return a.hasGap || !slices.Equal(a.status.Bases[len(a.status.Bases)-1].Base.Recipients, a.Recipients.ListKeys())
+}
+
+// getCompletedBase returns a copy of the base of a.upload, or nil. If needsBase, it starts one and waits for it.
 func (a *archiver) getCompletedBase(ctx context.Context) (*Base, error) {
-	if a.hasGap && a.upload == nil {
+	if a.needsBase() && a.upload == nil {
 		// A cluster that cannot be archived gets no base.
 		if _, err := a.getPoint(ctx); err != nil {
 			return nil, err
@@ -183,7 +188,7 @@ func (a *archiver) getCompletedBase(ctx context.Context) (*Base, error) {
 	if a.upload == nil {
 		return nil, nil
 	}
-	if a.hasGap {
+	if a.needsBase() {
 		<-a.upload.done
 	}
 	select {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/archivepb"
 	"github.com/voskar-cloud/revstore/internal/archive"
+	"github.com/voskar-cloud/revstore/internal/encryption"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 	"github.com/voskar-cloud/revstore/internal/objectstore"
@@ -183,10 +184,15 @@ func TestNewRecipientGetsNewBase(t *testing.T) {
 	killArchiver := f.startArchiver()
 	f.putAndWait("first")
 	killArchiver()
+	previous, err := f.GetStatus(f.ctx)
+	require.NoError(t, err)
 	f.identityPath, f.recipient = generateKey(t)
 	killArchiver = f.startArchiver()
 	f.waitForStatus(func(status archive.Status) bool { return len(status.Bases) == 2 })
 	killArchiver()
+	f.Identities, err = encryption.LoadIdentities(f.identityPath)
+	require.NoError(t, err)
+	f.requirePoint(previous.Newest.Sequence + 1)
 	f.restoreCluster(1)
 	require.Equal(t, "first", f.getMarker())
 }
