@@ -14,21 +14,14 @@ import (
 // locationRecord is the content of a location file, which is outside the data directory. Without it, a directory that was
 // left untouched while the member ran on a copy would look like the one that the member wrote last.
 type locationRecord struct {
-	// Location is vfs.Inode.ID of the data directory at the last start.
+	// Location is vfs.Inode.ID of the log's directory at the last start.
 	Location string `json:"location"`
 	// Token is empty until Location first changes, and is replaced at each change.
 	Token string `json:"token,omitempty"`
 }
 
-// RecordLocation durably records the location of the data directory, and returns wal.Options.LocationToken. The token
-// differs from that of every earlier start if the member has since started on another directory.
-func (a *Agent) RecordLocation() (token string, err error) {
-	inode, err := a.directory.fileSystem.GetInode(a.directory.path)
-	if errors.Is(err, errors.ErrUnsupported) {
-		return "", nil // No log in this directory is verified.
-	} else if err != nil {
-		return "", err
-	}
+// RecordLocation implements wal.Options.RecordLocation.
+func (a *Agent) RecordLocation(location string) (token string, err error) {
 	var paths, missingPaths []string
 	var records []locationRecord
 	for _, directory := range a.config.MemberFileDirectories {
@@ -40,7 +33,7 @@ func (a *Agent) RecordLocation() (token string, err error) {
 			missingPaths = append(missingPaths, path)
 		}
 	}
-	current, outdatedPaths := locationRecord{Location: inode.ID}, missingPaths
+	current, outdatedPaths := locationRecord{Location: location}, missingPaths
 	if len(records) > 0 {
 		current.Token = records[0].Token
 	}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -93,11 +94,10 @@ func (n *node) runInstance(ctx context.Context) error {
 }
 
 func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (*instance, error) {
-	locationToken, err := n.agent.RecordLocation()
-	if err != nil {
-		return nil, err
+	stopRecords := wal.StopRecords{
+		Path:  filepath.Join(vfs.VolatileDirectory, fmt.Sprintf("revstore-stop-%016x", identity.MemberID)),
+		Mount: vfs.DescribeBtrfsMounts(n.config.DataDirectory),
 	}
-	stopRecords := wal.StopRecords{Directory: vfs.VolatileDirectory, Mount: vfs.DescribeBtrfsMounts(n.config.DataDirectory)}
 	if stopRecords.Mount != "" {
 		stopRecords.FS = vfs.OS{}
 	}
@@ -122,6 +122,7 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 		IdleTimeout:       max(time.Second, 2*n.config.ElectionTimeout),
 		Logger:            n.logger,
 	})
+	var err error
 	current.Replica, err = replica.Open(replica.Config{
 		ClusterID:  identity.Cluster.ID,
 		MemberID:   identity.MemberID,
@@ -145,7 +146,7 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 			return n.agent.WaitForRepairSource(ctx, cause)
 		},
 		ListForgottenMembers:   n.agent.ListForgottenMembers,
-		LocationToken:          locationToken,
+		RecordLocation:         n.agent.RecordLocation,
 		StopRecords:            stopRecords,
 		AssumesNoDiskSnapshots: n.config.AssumeNoDiskSnapshots,
 

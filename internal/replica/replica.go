@@ -77,9 +77,9 @@ type Config struct {
 	WaitForRepairSource func(cause error) error
 	// AssumesNoDiskSnapshots is that field of consensus.Config.
 	AssumesNoDiskSnapshots bool
-	// LocationToken and StopRecords are those fields of wal.Options.
-	LocationToken string
-	StopRecords   wal.StopRecords
+	// RecordLocation and StopRecords are those fields of wal.Options.
+	RecordLocation func(location string) (token string, err error)
+	StopRecords    wal.StopRecords
 	// ListForgottenMembers is that field of consensus.Config.
 	ListForgottenMembers func(latest membership.Membership) []string
 
@@ -165,7 +165,7 @@ func (r *Replica) open() (err error) {
 	r.machine.hasLeader = func() bool { return r.node.GetStatus().LeaderID != 0 }
 	options := wal.Options{Clock: r.config.Clock, SegmentBytes: r.config.LogSegmentBytes, CacheBytes: int64(r.config.Memory.GetBytes(membudget.LogCache))}
 	options.PreallocationFS, options.RetryWhileFull = r.config.FS, r.fileSystem.retryWhileFull
-	options.LocationToken, options.OriginPath = r.config.LocationToken, r.directory.getPath("log-origin")
+	options.RecordLocation, options.OriginPath = r.config.RecordLocation, r.directory.getPath("log-origin")
 	options.StopRecords = r.config.StopRecords
 	// Any other member fetches what its log held.
 	options.MustExist = r.isSoleVoter(state)

@@ -46,8 +46,10 @@ type Options struct {
 	// OriginPath is the file that identifies the directory in which the log was last opened. Without it, only a complete
 	// log is original.
 	OriginPath string
-	// LocationToken is a part of the directory's location, so a log that was last opened with another token is unverified.
-	LocationToken string
+	// RecordLocation, if not nil, durably stores the vfs.Inode.ID of the log's directory outside the data directory.
+	// Its token must change whenever location does. A log that was last opened with another token is neither verified
+	// nor original.
+	RecordLocation func(location string) (token string, err error)
 	// MustExist makes Open return ErrCorrupt instead of creating a log. It is also the initial argument of SetSoleCopy.
 	MustExist bool
 	// PreallocationFS is the log's file system without any waiting for space. Maintain fills new files through it,
@@ -82,6 +84,8 @@ type Log struct {
 	reservedBytes int64
 	syncedEndFile vfs.File // nil before the first record
 
+	// locationToken is the result of Options.RecordLocation.
+	locationToken string
 	// isSoleCopy is the last argument of SetSoleCopy.
 	isSoleCopy atomic.Bool
 	// isStopRecordAllowed is the last argument of AllowStopRecord.

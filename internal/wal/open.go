@@ -50,10 +50,14 @@ type opener struct {
 	sequences    []uint64 // of all files in the directory, ascending
 	readBuffer   []byte
 	hasSyncedEnd bool
+	stopRecord   string // empty if there was none
 }
 
 func (o *opener) openLog() error {
 	if err := o.listSequences(); err != nil {
+		return err
+	}
+	if err := errors.Join(o.recordLocation(), o.consumeStopRecord()); err != nil {
 		return err
 	}
 	locationHash, moveTime, err := o.identifyDirectory()
@@ -203,7 +207,7 @@ func (o *opener) recoverLog(scans []*fileScan, last *fileScan, locationHash uint
 	if o.isVerified, err = o.verifyFiles(last, active, locationHash, moveTime); err != nil {
 		return err
 	}
-	wasClosed, err := o.consumeStopRecord(active)
+	wasClosed, err := o.matchesStopRecord(active)
 	if err != nil {
 		return err
 	}

@@ -16,13 +16,27 @@ func (l *Log) IsOriginal() bool {
 	return l.state.isComplete || l.state.isOriginal
 }
 
+// recordLocation sets locationToken, unless the platform has no evidence.
+func (l *Log) recordLocation() error {
+	if l.options.RecordLocation == nil {
+		return nil
+	}
+	inode, err := l.fs.GetInode(l.directory)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	} else if err == nil {
+		l.locationToken, err = l.options.RecordLocation(inode.ID)
+	}
+	return err
+}
+
 // describeDirectory returns the content of the file at Options.OriginPath, or an empty string if the platform has no evidence.
 func (l *Log) describeDirectory() (string, error) {
 	inode, err := l.fs.GetInode(l.directory)
 	if errors.Is(err, errors.ErrUnsupported) {
 		return "", nil
 	}
-	return inode.ID + ", token " + l.options.LocationToken + "\n", err
+	return inode.ID + ", token " + l.locationToken + "\n", err
 }
 
 // compareDirectoryRecord returns the expected content of the record, and whether it has that content.

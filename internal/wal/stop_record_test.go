@@ -21,7 +21,7 @@ func (snapshotFS) GetIdentity(string) (vfs.Identity, error) {
 
 func TestStopRecordVerifiesOnlyTheLastCleanStop(t *testing.T) {
 	f := newFixture(t, 0)
-	f.options.StopRecords = wal.StopRecords{FS: memfs.New(0), Directory: "/", Mount: "first"}
+	f.options.StopRecords = wal.StopRecords{FS: memfs.New(0), Path: "/record", Mount: "first"}
 	var term uint64
 	// runProcess votes in a new term, and reports whether the log was verified.
 	runProcess := func(stopsCleanly bool) bool {
@@ -43,6 +43,11 @@ func TestStopRecordVerifiesOnlyTheLastCleanStop(t *testing.T) {
 	require.False(t, runProcess(true), "after a kill, and a return to the snapshot of a clean stop")
 	f.fs.RestoreImage(snapshot)
 	require.False(t, runProcess(true), "after a clean stop, and a return to an earlier one")
+	snapshot = f.fs.CopyImage()
+	require.NoError(t, f.fs.NewProcessHandle().Remove(directory))
+	require.False(t, runProcess(false), "after a wipe")
+	f.fs.RestoreImage(snapshot)
+	require.False(t, runProcess(true), "after a run on a new log, and a return to the snapshot of a clean stop")
 	f.options.StopRecords.Mount = "second"
 	require.False(t, runProcess(false), "after a remount")
 	require.False(t, runProcess(true), "after a kill")

@@ -19,7 +19,7 @@ func (l *Log) identifyDirectory() (locationHash uint64, moveTime time.Time, err 
 	if errors.Is(err, errors.ErrUnsupported) {
 		return 0, time.Time{}, nil
 	}
-	return xxhash.Sum64String(identity.Location + l.options.LocationToken), identity.MoveTime, err
+	return xxhash.Sum64String(identity.Location + l.locationToken), identity.MoveTime, err
 }
 
 // verifyFiles reports whether the last group of scan last is provably the last one ever written. The scan active

@@ -2,6 +2,8 @@ package member
 
 import (
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,6 +37,33 @@ func TestReturnToPreviousDataDirectoryLosesNoWrite(t *testing.T) {
 	cluster.requireWriteFails(moved)
 	require.NoError(t, current.Start())
 	cluster.RequireAcknowledgedWrites()
+}
+
+// A data directory that is a mount point cannot be renamed, so its content is moved instead.
+func TestReturnToPreviousContentOfDataDirectoryIsNotOriginal(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{MemberCount: 3})
+	moved := cluster.Members[1]
+	replicaPath, previousPath := filepath.Join(moved.DataDirectory, "replica"), moved.DataDirectory+".previous"
+	cluster.WriteKeys(moved, 1)
+	require.NoError(t, moved.Stop())
+	require.NoError(t, os.Rename(replicaPath, previousPath))
+	require.NoError(t, moved.Start())
+	require.NoError(t, moved.WaitUntilReady(cluster.Context))
+	cluster.ApplyToEach((*localcluster.Member).Kill, cluster.Members...)
+
+	require.NoError(t, os.RemoveAll(replicaPath))
+	require.NoError(t, os.Rename(previousPath, replicaPath))
+	require.NoError(t, moved.Start())
+	var output string
+	for !strings.Contains(output, "nothing was attested") {
+		require.NoError(t, cluster.Context.Err(), output)
+		_, err := cluster.RunRevctl("member", "attest", "--disk-not-restored", "--yes",
+			"--endpoints", strings.Join(cluster.GetEndpoints(), ","))
+		require.Error(t, err)
+		output = err.Error()
+		require.NotContains(t, output, "accepted the statement")
+	}
 }
 
 func TestPreviousDataDirectoryOfSingleVoterDoesNotElectItself(t *testing.T) {
