@@ -64,6 +64,10 @@ reaction time: they were still shedding from the fault before.
 A third run for the leader is left out of the table: the host withheld processors, and the healthy p99 was 193 ms. It
 replaced no leader at 50%, and had up to 17,002 errors and four terms after the first 2 s. Starved members do not judge.
 
+`slow-cluster` ran once, on a host that was itself overloaded (healthy p99 2.9 s): four equal faults caused no shedding, and
+one takeover, at 5 Mbit/s. Five minutes at twice the capacity were not run. `revbench faults --faults
+slow-cpu,slow-link,slow-and-kill,wipe` passed every check with 16 faults and 43,797 operations.
+
 ## Distance
 
 The window's upper limit grows by the writes of 1.5 times the recent minimum of the probes' round trips. The writes' own base
