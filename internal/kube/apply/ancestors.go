@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -16,12 +17,14 @@ type cascadeFinder struct {
 	*evaluation
 	// isPending caches isDeletionPending by key.
 	isPending map[string]bool
+	// deletedResources caches the CRDs of one prefix each that were deleted in the window.
+	deletedResources map[string][]*kube.Resource
 }
 
 // refuseCreationsInCascade makes a conflict of each creation under a live parent that a cascade has yet to reach. The
 // evaluation of a step only sees whether its own parents are terminating.
 func (p *Plan) refuseCreationsInCascade(ctx context.Context, steps []*plan.Step) error {
-	finder, isRefused := cascadeFinder{p.newEvaluation(), map[string]bool{}}, false
+	finder, isRefused := cascadeFinder{p.newEvaluation(), map[string]bool{}, map[string][]*kube.Resource{}}, false
 	for _, step := range steps {
 		switch step.Action {
 		case kube.ActionCreate:
@@ -70,7 +73,7 @@ func (f cascadeFinder) isCreatedInCascade(ctx context.Context, step *plan.Step) 
 func (f cascadeFinder) hasPendingParents(ctx context.Context, ref kube.Ref, owners []metav1.OwnerReference) bool {
 	isDeletedContainer := func(container kube.Ref) bool { return f.isDeletionPending(ctx, container.GetKey()) }
 	isRetainingOwner := func(owner metav1.OwnerReference) bool {
-		key := f.FindOwnerKey(ctx, ref, owner)
+		key := f.findKnownOwnerKey(ctx, ref, owner)
 		// The garbage collector resolves neither an unknown kind, nor a namespaced owner of a cluster-scoped object.
 		if ownerRef := kube.ParseKey(ref.Prefix, key); ownerRef.Path == "" || f.isNamespacedOwner(ctx, ref, owner) {
 			return true
@@ -88,7 +91,22 @@ func (f cascadeFinder) hasPendingParents(ctx context.Context, ref kube.Ref, owne
 func (f cascadeFinder) isNamespacedOwner(ctx context.Context, dependent kube.Ref, owner metav1.OwnerReference) bool {
 	namespaced := dependent
 	namespaced.Namespace = metav1.NamespaceDefault
-	return dependent.Namespace == "" && f.FindOwnerKey(ctx, namespaced, owner) != f.FindOwnerKey(ctx, dependent, owner)
+	return dependent.Namespace == "" &&
+		f.findKnownOwnerKey(ctx, namespaced, owner) != f.findKnownOwnerKey(ctx, dependent, owner)
+}
+
+// findKnownOwnerKey extends FindOwnerKey to the CRDs that were deleted in the window. The garbage collector has cached
+// their objects as absent, and so deletes the dependents without resolving the kind.
+func (f cascadeFinder) findKnownOwnerKey(ctx context.Context, dependent kube.Ref, owner metav1.OwnerReference) string {
+	key, prefix := f.FindOwnerKey(ctx, dependent, owner), dependent.Prefix
+	if key != prefix {
+		return key
+	}
+	if _, isCached := f.deletedResources[prefix]; !isCached && f.Err == nil {
+		definitions := kube.Ref{Prefix: prefix, Path: kube.PathCRDs}
+		f.deletedResources[prefix], f.Err = f.store.ListDeletedCustomResources(ctx, definitions.GetKey())
+	}
+	return cmp.Or(dependent.FindOwnerKey(owner, f.deletedResources[prefix]), key)
 }
 
 func (f cascadeFinder) isDeletionPending(ctx context.Context, key string) bool {

@@ -38,6 +38,8 @@ func (p *Planner) addChildren(parent *Step, baseRevision int64) {
 		revision := baseRevision
 		if child.Relation == graph.Consumer {
 			revision = child.BaseRevision // Its deletion can belong to a later cascade.
+		} else if !parent.IsAbsent() && child.Relation == graph.Container {
+			revision = min(revision, findRecreatedOwnersBase(child.Incarnation))
 		}
 		step := p.byObject[child.GetFirst()]
 		switch {
@@ -57,6 +59,20 @@ func (p *Planner) addChildren(parent *Step, baseRevision int64) {
 		}
 		p.addChildren(step, revision)
 	}
+}
+
+// findRecreatedOwnersBase returns the earliest base revision of the owners of object that were deleted before it and
+// that a restore has recreated, or else its DeletionRevision. A repeated command must read object at the same revision
+// as the first one, to which these owners were recreated parents.
+func findRecreatedOwnersBase(object *graph.Incarnation) int64 {
+	revision := object.DeletionRevision
+	for _, parent := range object.Parents {
+		if parent.IsOwner() && parent.Next != nil && parent.IsDeletedAt(object.DeletionRevision) &&
+			parent.Next.CreateRevision > object.DeletionRevision {
+			revision = min(revision, parent.BaseRevision)
+		}
+	}
+	return revision
 }
 
 // coversChild reports whether the request extends from parent to child. A selection of several keys covers only the

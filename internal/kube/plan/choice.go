@@ -189,6 +189,21 @@ func (p *Planner) addFinalizedData() {
 				p.addFinalizedObject(step, object, ancestor)
 			}
 		}
+		p.addFinalizedOriginal(step)
+	}
+}
+
+// addFinalizedOriginal adds the data that had the step's name at its base revision, if a finalizer of an ancestor of
+// the step's object can have begun the cascade that deleted it. The step's object is then its replacement.
+func (p *Planner) addFinalizedOriginal(step *Step) {
+	original := p.Graph.FindAt(step.Key, step.Deleted.BaseRevision)
+	if !step.Ref.IsData() || original == nil || original.GetLast() == step.Deleted || original.UID == "" ||
+		original.Next != nil || !original.IsCascaded || original.BaseRevision <= step.Deleted.BaseRevision ||
+		original.Removal.Restore != (graph.RestoreID{}) || !p.isPermitted(original) {
+		return
+	}
+	if ancestor := findFinalizingAncestor(step.Deleted, original.BaseRevision+1, maxOwnerDepth); ancestor != nil {
+		p.addFinalizedObject(step, original, ancestor)
 	}
 }
 

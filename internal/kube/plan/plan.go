@@ -104,6 +104,7 @@ func MakePlan(g *graph.Graph, request kube.Request, adapters Adapters, now time.
 	for _, step := range p.listSteps() {
 		p.completeStep(step)
 	}
+	p.refuseOwnershipCycles()
 	p.addUnreadableChildren()
 	p.addLiveDependents()
 	for _, step := range p.listSteps() {

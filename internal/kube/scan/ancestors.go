@@ -114,7 +114,7 @@ func (s *scanner) findOwnerKey(ctx context.Context, dependent kube.Ref, referenc
 		if _, isCached := s.resources[list]; !isCached {
 			listResources := s.store.ListCustomResources
 			if list.isDeleted {
-				listResources = s.store.listDeletedCustomResources
+				listResources = s.store.ListDeletedCustomResources
 			}
 			s.resources[list], s.err = listResources(ctx, kube.Ref{Prefix: list.prefix, Path: kube.PathCRDs}.GetKey())
 		}

@@ -20,10 +20,14 @@ import (
 
 // listDeletedRoots returns the incarnations whose deletions steps reverse, and that can have had children.
 func listDeletedRoots(steps []*plan.Step, revision int64) (roots []*graph.Incarnation) {
+	hasRecreatedContainer := slices.ContainsFunc(steps, func(step *plan.Step) bool {
+		return step.Ref.HasContent() && step.Deleted != nil && !step.IsAbsent()
+	})
 	for _, step := range steps {
-		// The repetition of a restore must recognize the children of an object that was terminating at its revision.
+		// The repetition of a restore must recognize the children of an object that was terminating at its revision,
+		// and the owners of the content of a Namespace or CRD that it has recreated.
 		if object := step.Incarnation; step.Deleted == nil && object != nil && object.Next != nil &&
-			object.IsDeletedAt(revision) {
+			(object.IsDeletedAt(revision) || hasRecreatedContainer) {
 			roots = append(roots, object)
 		}
 		if step.Deleted != nil && step.Deleted.GetLastVersion().Object != nil &&

@@ -126,7 +126,7 @@ func (s *Store) findCustomResource(
 	matches func(*kube.Resource) bool,
 	typeName string,
 ) (*kube.Resource, error) {
-	for _, list := range []func(context.Context, string) ([]*kube.Resource, error){s.ListCustomResources, s.listDeletedCustomResources} {
+	for _, list := range []func(context.Context, string) ([]*kube.Resource, error){s.ListCustomResources, s.ListDeletedCustomResources} {
 		resources, err := list(ctx, kube.Ref{Prefix: s.Prefix, Path: kube.PathCRDs, Name: namePrefix}.GetKey())
 		if err != nil {
 			return nil, err
@@ -176,7 +176,8 @@ func (s *Store) ListCustomResources(ctx context.Context, keyPrefix string) ([]*k
 	return resources, err
 }
 
-func (s *Store) listDeletedCustomResources(ctx context.Context, keyPrefix string) ([]*kube.Resource, error) {
+// ListDeletedCustomResources returns the resources of the CRDs under keyPrefix that were deleted in the window.
+func (s *Store) ListDeletedCustomResources(ctx context.Context, keyPrefix string) ([]*kube.Resource, error) {
 	var resources []*kube.Resource
 	isListed := map[string]bool{}
 	definitions := kube.Selection{Keys: client.SelectPrefix(keyPrefix)}
