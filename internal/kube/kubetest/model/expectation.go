@@ -234,7 +234,7 @@ func (n *intent) addChildren(parent *incarnation, reversed *cause, isRequired bo
 			isReversed := !truth.isDirect() &&
 				(truth.finalized == nil || n.hasFutureOwner([]*incarnation{truth.finalized}))
 			// The child's own finalizer can have deleted an ancestor.
-			isReversed = isReversed && !parent.isFinalizedAfter(truth.revision)
+			isReversed = isReversed && parent.findFinalizedRevision() <= truth.revision
 			n.addExpectation(newExpectation(child, reversed, isRequired && isReversed && !isTransient && hasOwner))
 		case !truth.isDirect() && truth.revision > firstBaseRevision:
 			// Rule 3 also covers a child that a concurrent cascade reached first.

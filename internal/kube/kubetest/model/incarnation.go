@@ -134,12 +134,15 @@ func (i *incarnation) existsAt(revision int64) bool {
 	return i.getCreateRevision() <= revision && (i.isLive() || revision < i.removalRevision)
 }
 
-// isFinalizedAfter reports whether the cascade of i depends on a deletion that a finalizer made after revision.
-func (i *incarnation) isFinalizedAfter(revision int64) bool {
-	return i.deletion.finalized != nil && i.deletion.revision > revision ||
-		slices.ContainsFunc(i.deletion.triggers, func(trigger *incarnation) bool {
-			return trigger.isFinalizedAfter(revision)
-		})
+// findFinalizedRevision returns the last deletion by a finalizer on which the cascade of i depends, or zero.
+func (i *incarnation) findFinalizedRevision() (revision int64) {
+	if i.deletion.finalized != nil {
+		return i.deletion.revision
+	}
+	for _, trigger := range i.deletion.triggers {
+		revision = max(revision, trigger.findFinalizedRevision())
+	}
+	return revision
 }
 
 // hasTriggerAt reports whether an object whose deletion caused that of i still existed at revision.
@@ -176,7 +179,7 @@ func (i *incarnation) listRootRevisions() (revisions []int64) {
 // no ancestor of i.
 func (i *incarnation) isInCascadeOf(other *incarnation) bool {
 	revisions := other.listRootRevisions()
-	return (other.deletion.finalized == nil || i.wasOwnedBy(other.deletion.finalized)) &&
+	return (other.deletion.finalized == nil || i.wasOwnedBy(other.deletion.finalized) || i.wasOwnedBy(other)) &&
 		(i.deletion.finalized == nil || i.wasOwnedBy(i.deletion.finalized)) &&
 		slices.ContainsFunc(i.listRootRevisions(), func(root int64) bool {
 			return slices.Contains(revisions, root)
@@ -184,9 +187,9 @@ func (i *incarnation) isInCascadeOf(other *incarnation) bool {
 }
 
 // hasSameRoots reports whether both deletions have exactly the same requests as their origins.
-// The history does not show the origin of a finalizer's deletion of i.
+// A finalizer's later deletion counts as another origin, since the history shows it as a direct one.
 func (i *incarnation) hasSameRoots(other *incarnation) bool {
-	return i.deletion.finalized == nil &&
+	return i.findFinalizedRevision() <= other.findFinalizedRevision() &&
 		sets.New(i.listRootRevisions()...).Equal(sets.New(other.listRootRevisions()...))
 }
 
