@@ -8,8 +8,9 @@ plan was right for a history that nobody had written down.
 ## Decision
 
 `internal/kube/kubetest/model` simulates the API server and the controllers, records the true actor and cause of each
-deletion, and shows a planner only the stored bytes. It imports no planner code. It follows the specified rules and,
-for the garbage collector, claim ownership, Jobs and CronJobs, the source of Kubernetes 1.37.2.
+deletion, and shows a planner only the stored bytes. It imports no planner code; `modeladapter` connects the two, with
+the real history scan. It follows the specified rules and, for the garbage collector, claim ownership, Jobs and CronJobs,
+the source of Kubernetes 1.37.2. It was written before the planner, and corrected with the planner's code in view.
 
 - **Required, permitted or forbidden.** An object is required if the reversed command caused its deletion. One exact
   expected set was rejected: rule 3 also covers a child that a concurrent cascade reached first.
@@ -17,29 +18,106 @@ for the garbage collector, claim ownership, Jobs and CronJobs, the source of Kub
 - **Twins.** A wrong plan under races is excused only if a replay, in which a controller makes the user's deletion, has
   the same bytes and makes that plan right. That controller is a third-party one that may delete any object under a
   deleted parent, so a twin does not show that Kubernetes' own controllers could have written the history.
+- **No exceptions for open defects.** CI runs seeds 0 to 999, which have none. Longer runs report them.
 
-## The planner of c534272
+## Results
 
-4,000 sequential histories (seeds 0 to 3,999), each ended at its first violation, had 18,080 plans: 6,285 right, 3,756
-empty, 6,807 conflicts and 1,232 violations. Three checks that it never promised were off: kept owner references,
-listed children, and the cause of a conflict.
+A history has 15 to 59 commands, of which about six are rewinds. Each row's seeds were new when it ran. "Answered" plans
+were right after their choices got the true answers. In a "choice", one flag could not give all true answers.
 
-| Violation | Histories |
+| Histories | First seed | Right | Empty | Answered | Choice | Conflict | Violations |
+|---|---|---|---|---|---|---|---|
+| 200,000 without races | 1,000,000 | 550,572 | 282,766 | 78,253 | 8,581 | 401,003 | 5 |
+| 200,000 without races | 2,000,000 | 551,866 | 283,182 | 78,389 | 8,655 | 401,272 | 3 |
+| 100,000 with races | 2,000,000 | 244,976 | 124,864 | 32,279 | 2,665 | 233,782 | 2,228, of which 2,220 have a twin |
+| 20,000 with one ordinary deletion | 2,000,000 | 19,994 | 0 | 0 | 0 | 6 | 0 |
+
+The goal of no wrong plan is therefore not met. Of the 8 violations without races, 5 were errors of the oracle, which was
+then corrected: a finalizer had deleted an ancestor, and the rules see that deletion as direct. 3 are wrong plans. None
+revives a directly deleted object. All rows precede the last correction of the oracle and three fixes of the planner.
+
+| Open | Scenario and seed |
 |---|---|
-| Omission of an object whose name another has | 343 |
-| Other omissions | 238 |
-| Repeated work, or a wrong phase of a Pod | 273 |
-| Revival of a directly deleted object | 178 |
-| Revival of an object that another cascade deleted | 64 |
-| Other revivals | 56 |
-| Wrong content | 77 |
-| The garbage collector deletes a restored object | 3 |
+| A finalizer deleted the original's owner, and that is excluded, so an operator's replacement is written | sequential 1045679, 2169343 |
+| A Secret is omitted whose former owner adopted it again after an orphan deletion | sequential 2099228 |
+| A repeated `restore` recreates one more controlled object; found in an earlier run | sequential 112943 |
+| An object is restored under an ancestor whose owner is gone with its CRD, and is deleted again | racing 5277, 2016926 |
+| A child of a former owner is omitted while it is still terminating, without a conflict | racing 2042857 |
+| Not attributed to the planner or the oracle: a recreated Secret that a stale operator adopted counts as the original; a needless intermediate owner; an omitted prune; two refusals | racing 2069307, 2092670; 2023926; 2037608; 2036826, 2056662 |
 
-The prototype's oracle had found 203 in 4,000. The counts are not comparable: these histories have several rewinds, Jobs
-and prunes, and a case that the new rules make a choice counts as a violation. They were not examined one by one, so
-they can include errors of the oracle.
+The violations in histories without races fell from 78 of 300 to 253 of 6,000 by corrections of the oracle alone. Fixes on
+both sides then gave 68 of 6,000, 42 of 30,000, 10 of 50,000 and 3 of 30,000. About 50 findings were the planner's;
+[its entry](rewind-planner.md) groups them. Each tenfold increase of the histories found new kinds.
 
-## Not done
+### The planner of c534272
 
-The model has not been compared with a real control plane, and no planted rule violation has tested it. The run of
-200,000 histories is outstanding, and no test in CI uses the model.
+4,000 histories without races had 1,232 violations: 581 omissions, 298 revivals, 273 of repeated work, 77 of wrong content
+and 3 deletions by the garbage collector. That was before the corrections below, and a case that the new rules make a
+choice counted as a violation, so the figure is an upper bound.
+
+## Errors of the oracle
+
+Most of the first violations were its own. It was changed only where a rule, or documented behaviour of c534272, allows
+the plan.
+
+| It demanded | Why that was wrong |
+|---|---|
+| A cause for conflicts that have one | A name in use, a finalizer that a prune would bypass, a binding since the revision |
+| An owner reference in a held rollout's ReplicaSets | They precede their Deployment. It now checks the adoption |
+| No content for `undelete namespace/NAME --since` | That command selects the content too |
+| The result of every Pod, after `--repeat-work` or `--keep-outcome` | One flag answers all choices of a plan |
+| That a Pod deleted before its Job by the same command is not counted | The history does not show one command. It may count unless that fails the Job |
+| The true cascade through a finalizer, or through two overlapping cascades | The history shows a direct deletion, or two origins. Either object of the name is permitted |
+| No intermediate owner whose data is skipped after all | The command had deleted that owner, so its recreation is no revival |
+| Survival of everything | No plan foresees an unrelated finalizer, a TTL, or an adoption by a stale operator |
+
+Wrong guesses:
+
+- An owner that ever had the orphan finalizer is no parent. That advice made the planner omit a claim, because a stale
+  operator adopts again. Only a removed reference must not count.
+- An object that a user created is no replacement. The history does not record the creator.
+- Independent random commands reach every rule. None of 1,000 histories revoked a Secret, deleted its owner and undid a
+  broad undelete, so the generator now has that sequence.
+
+## Planted bugs
+
+28 edits of the planner's source each break one definition, rule or choice, and each fails a property on CI's seeds. The
+choice about unreadable objects has none, since the model has no encryption. The first run missed three: one needed the
+sequence above, one (a guessed choice about changed data) is wrong only under races, and one edit caused a panic instead.
+The weakest detections, in one or two histories, are an ignored removed reference and a guessed choice of a name.
+
+## Comparison with Kubernetes
+
+`TestModel` in test/kubernetes sends the model's commands to a real control plane, with the model's operator, provisioner
+and kubelet, and runs the real revctl. After each command, both must have the same objects, contents, owners, phases and
+identities, and revctl must refuse exactly where the model's plan does. The direct deletions that the planner finds in
+the real history must be exactly the test's own requests.
+
+| Kubernetes | Histories | Commands | Rewinds applied, refused | Deletions classified | Differences |
+|---|---|---|---|---|---|
+| 1.34 | 52 | 1,901 | 137, 72 | 763 | 0 |
+| 1.37 | 36 | 1,215 | 121, 46 | 544 | 1 |
+
+The difference (seed 106) was a missing Secret after the orphan deletion of its owner, just after the operator had created
+it. It did not recur in one repetition. The likely cause is that the garbage collector had not seen the Secret, a lag that
+the model lacks. CI therefore runs only four fixed histories without orphan deletions. In them, an operator's Shard and
+StatefulSet are recreated twice as intermediate owners, the operator replaces nothing, and a revoked Secret stays deleted.
+
+The comparison omits what depends on timing: CronJobs, TTLs, the results of Pods, `kubectl delete all`, the deletion of a
+CRD, and finalizers that change other objects' data. Released volumes are ignored, since their number depends on races.
+
+## Manual attempts and ported tests
+
+25 cases with the real revctl tried to revive a revoked Secret or to omit data with exit code 0. Two succeeded, both with
+`--from-backup`, and have been fixed: a child collected before the window was omitted, and a Namespace got a Secret
+whose direct deletion was in the window. Two revivals follow the rules: `undelete namespace/NAME --since` also recreates
+what was deleted separately, and a backup cannot tell a revocation from a cascade once both have left the window.
+
+The example tests that were ported to the new planner were compared with their originals. Each changed
+expectation follows from a specified rule, except one: a test that an undone undelete leaves a revoked Secret deleted had
+been inverted. The rule for prunes was changed, the test restored, and the oracle now forbids that revival.
+
+## Not covered
+
+Labels, backups, expiry of the window, encryption, batches, `--skip-conflicts`, `--object-only` and Services are not in the
+model. A history ends at an ownership cycle. About 30% of the plans are conflicts, mostly reused names, and test no writes.
