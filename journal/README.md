@@ -41,6 +41,10 @@ Each entry records a design decision: the problem, the options with their measur
 - [consensus-structure](consensus-structure.md): The packages of consensus, and their invariant checks.
 - [cluster-version](cluster-version.md): Changing commands and formats in a rolling upgrade.
 - [unattended-recovery](unattended-recovery.md): Recovery after a power loss without a ritual.
+- [large-values](large-values.md): Large incompressible values.
+- [proposal-intake](proposal-intake.md): Many small writes.
+- [shedding-clients](shedding-clients.md): Moving clients off a slow member.
+- [slow-members](slow-members.md): Judging slow members.
 
 ## State machine
 
