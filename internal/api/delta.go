@@ -63,6 +63,8 @@ type subscriber struct {
 	subscription *watch.Subscription
 	guard        migrationGuard
 	authorizer   subscriptionAuthorizer
+	// readError is the first failure of checkReads.
+	readError error
 	// selectionBytes is the charge for the current selection.
 	selectionBytes int
 	hasSelection   bool
@@ -270,12 +272,13 @@ func (s *subscriber) confirmBarrier(ctx context.Context, waitForBarrier func(con
 	}
 }
 
-// checkReads exempts a member's subscription without keys, which only monitors its connection.
+// checkReads exempts a member's subscription without keys, which only monitors its connection. A failure is final even
+// if the permission is granted again, because queueResponse has discarded a page.
 func (s *subscriber) checkReads() error {
-	if s.connection.IsFromMember() && !s.hasSelection {
-		return nil
+	if s.readError == nil && (s.hasSelection || !s.connection.IsFromMember()) {
+		s.readError = cmp.Or(s.guard.checkReads(), s.authorizer.checkSelection())
 	}
-	return cmp.Or(s.guard.checkReads(), s.authorizer.checkSelection())
+	return s.readError
 }
 
 // closedChannel is always ready.
