@@ -113,3 +113,29 @@ func TestOwnershipCycleIsRefusedUntilOneObjectIsRecreatedByName(t *testing.T) {
 		})
 	}
 }
+
+func TestUndeleteCoversSecretThatWasAdoptedAgainAfterOrphanDeletion(t *testing.T) {
+	for isAdoptedAgain, expectedWriteCount := range map[bool]int{true: 2, false: 1} {
+		t.Run(fmt.Sprint("isAdoptedAgain=", isAdoptedAgain), func(t *testing.T) {
+			f := startFixture(t)
+			deployment := newDeployment("web:1", 1)
+			f.putObject(deploymentKey, deployment)
+			f.putObject(ownerConfigMapKey, &corev1.ConfigMap{ObjectMeta: newDependentMetadata("settings")})
+			metadata := newDependentMetadata("later", deploymentOwner, configMapOwner)
+			f.putObject(laterSecretKey, &corev1.Secret{ObjectMeta: metadata})
+			deployment.DeletionTimestamp = new(metav1.Unix(1, 0))
+			deployment.Finalizers = []string{metav1.FinalizerOrphanDependents}
+			f.putObject(deploymentKey, deployment)
+			f.setSecretOwners(configMapOwner)
+			f.deletePrefix(deploymentKey)
+			if isAdoptedAgain {
+				f.setSecretOwners(configMapOwner, deploymentOwner) // The controller's cache is stale.
+				f.setSecretOwners(configMapOwner)                  // The garbage collector drops the reference.
+			}
+			f.deletePrefix(ownerConfigMapKey)
+			f.deletePrefix(laterSecretKey)
+			planned := f.makePlan(client.SelectKey(deploymentKey), undelete)
+			require.Len(t, planned.ListSteps(kube.Action.IsWrite), expectedWriteCount, listDecisions(planned))
+		})
+	}
+}

@@ -57,8 +57,9 @@ func (g *Graph) listOwners(object *Incarnation) (links []Link) {
 		}
 		for _, reference := range object.Versions[index].ListOwners() {
 			owner := g.FindOwner(reference, next.ModRevision)
+			// A controller with a stale cache can add the reference again after the orphaning has finished.
 			if owner != nil && !owner.IsOwnerOf(next) && owner.IsDeletedAt(next.ModRevision) &&
-				!owner.OrphansDependents() {
+				(!owner.OrphansDependents() || owner.IsRemovedAt(object.Versions[index].ModRevision)) {
 				links = append(links, Link{owner, FormerOwner})
 			}
 		}

@@ -211,8 +211,8 @@ func (s *scanner) readReplacedVersions(
 	s.executeReads(ctx, reads)
 }
 
-// readDroppedReferences reads all versions of a removed object between two known ones if it lost an owner reference
-// there. Only the write that dropped it shows whether the garbage collector did so.
+// readDroppedReferences reads the later versions of a removed object that lost an owner reference after a known
+// one. Only the write that dropped it shows whether the garbage collector did so.
 func (s *scanner) readDroppedReferences(ctx context.Context) {
 	var versions []*kube.Entry
 	minRevision := s.history.Revision
@@ -223,9 +223,13 @@ func (s *scanner) readDroppedReferences(ctx context.Context) {
 				return !slices.ContainsFunc(next.ListOwners(),
 					func(kept metav1.OwnerReference) bool { return kept.UID == reference.UID })
 			}
-			if object.IsRemoved() && next.Version > earlier.Version+1 &&
+			newest := next
+			if object.Ref.Path != kube.PathPods {
+				newest = object.GetLastVersion() // The reference can have been added and dropped again.
+			}
+			if object.IsRemoved() && newest.Version > earlier.Version+1 &&
 				slices.ContainsFunc(earlier.ListOwners(), isDropped) {
-				versions, minRevision = append(versions, next), min(minRevision, earlier.ModRevision)
+				versions, minRevision = append(versions, newest), min(minRevision, earlier.ModRevision)
 			}
 		}
 	}
