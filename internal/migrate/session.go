@@ -3,6 +3,7 @@ package migrate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -97,6 +99,16 @@ func (s *session) startEpoch(ctx context.Context, access [][]byte) error {
 func (s *session) applyStep(ctx context.Context, step *migrationpb.Step) error {
 	s.stepMutex.Lock()
 	defer s.stepMutex.Unlock()
+	err := s.sendStep(ctx, step)
+	if errors.Is(err, rpctypes.ErrGRPCUserEmpty) {
+		// An earlier step has enabled authentication. The denial makes the connection log in for its next call.
+		err = s.sendStep(ctx, step)
+	}
+	return err
+}
+
+// sendStep requires stepMutex.
+func (s *session) sendStep(ctx context.Context, step *migrationpb.Step) error {
 	ctx, cancel := context.WithTimeout(ctx, s.RequestTimeout)
 	defer cancel()
 	stream, err := migrationpb.NewMigrationClient(s.store).ApplyStep(ctx)

@@ -1,0 +1,48 @@
+package access
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+	"github.com/voskar-cloud/revstore/test/internal/processtest"
+)
+
+func TestFollowContinuesAfterEtcdEnablesAuthentication(t *testing.T) {
+	t.Parallel()
+	etcd := startFixture(t, localcluster.Config{Binary: clustertest.FindTool(t, "etcd")})
+	etcd.addUsers()
+	memberFlags := []string{"--etcd-user=root", "--etcd-password-file=" + etcd.writePasswordFile()}
+	f := startFixture(t, localcluster.Config{ExtraFlags: memberFlags})
+	logPath := filepath.Join(t.TempDir(), "follow.log")
+	follower, err := localcluster.StartProcess(localcluster.ProcessConfig{
+		Binary: clustertest.BuildProgram(t, "revctl"), LogPath: logPath,
+		Arguments: []string{
+			"migrate", "follow", "--from=" + etcd.GetEndpoints()[0], "--endpoints=" + f.GetEndpoints()[0],
+			"--work-dir=" + t.TempDir(), "--user=root:" + password,
+		},
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = follower.Kill() })
+	processtest.WaitUntilLogged(t, logPath, "Following etcd")
+
+	ctx, connection := f.dialServer(f.GetEndpoints()[0], caller{})
+	for _, changeAccess := range []func(){etcd.enableAuthentication, func() { etcd.revokePrefix(readablePrefix) }} {
+		changeAccess()
+		expected, err := etcd.root.AuthStatus(f.Context)
+		require.NoError(t, err)
+		processtest.WaitUntilSucceeds(t, func() error {
+			copied, err := pb.NewAuthClient(connection).AuthStatus(ctx, &pb.AuthStatusRequest{})
+			if follower.IsRunning() && (!copied.GetEnabled() || copied.AuthRevision != expected.AuthRevision) {
+				return errors.Join(errors.New("the store has not copied the change of users and roles"), err)
+			}
+			return nil
+		})
+		require.True(t, follower.IsRunning(), localcluster.ReadLogTail(logPath, 4096))
+	}
+}
