@@ -28,14 +28,19 @@ proxy receives no user while authentication is off.
 
 ## Cost
 
-The target is a loss of at most 5% in the storm. **Throughput was not compared on a quiet machine.** These runs had five
-members with TLS on an overloaded host, and the client was a certificate's user without the role root.
+The target is a loss of at most 5% in the storm. It ran at b829625 on 32 cores: five members with TLS, 200,000 objects, 500
+streams and steps of 8 s, in three alternating pairs. The client was a certificate's user without the role root.
 
-| Measurement | Result |
-|---|---|
-| CPU profiles of all members, 8 s at 8,000 writes/s and 500 streams | Identification and checks take 0.35 s of 20.73 s, or 1.7%. That omits the cost of the longer log entries |
-| CPU per write at 16,000 writes/s, three runs each | Before the change 138, 130 and 96 µs; authentication off 112, 126 and 80; on 110, 106 and 98. The noise exceeds 5% |
+| Offered writes/s | Completed, authentication off | On | Change of the median |
+|---|---|---|---|
+| 32,000 | 31,944, 31,958, 31,920 | 31,892, 31,957, 31,946 | 0.0% |
+| 64,000 | 59,394, 63,748, 63,708 | 62,621, 63,704, 63,539 | -0.3% |
+| 128,000 | 50,438, 57,435, 57,835 | 50,617, 56,816, 54,841 | -4.5% |
 
+The runs vary by more than that difference. The pair with the least CPU steal, the second, lost 1.1%. In CPU profiles at
+8,000 writes/s on another host, identification and checks took 0.35 s of 20.73 s, or 1.7%.
+
+Whether b829625 with authentication off is slower than its parent is not established: that comparison had up to 48% steal.
 A storm with tokens was not run, because revbench cannot log in.
 
 `BenchmarkIdentifyAndAuthorize`, three runs on a busy host: 65 to 73 ns for a certificate and 194 to 205 ns for a known
@@ -50,6 +55,7 @@ so each lease keeps the bounds of its keys, and one comparison usually decides.
 | A test with the proxy of c534272 | With a root certificate it kept receiving events for up to 250 ms after `auth enable`, until a periodic check. Each poll now checks |
 | The comparison with etcd | Behind a second proxy, an outdated token of a proxy became the client's "permission denied". A proxy that briefly knew no leader skipped the barrier, and denied from an old state. A renewal stream that was refused at its start gave the sender `io.EOF` |
 | A real API server as a tenant | revctl read `/registry/` to learn the revision, and all keys to undo a restore |
+| Revoking and granting under writes | Subscribe discarded a page whose check failed, and checked again. If the permission had returned, it continued with a gap |
 | Rereading | A proxy ignored a state with a lower sequence for ever, although a cluster that has lost entries sends one. A repeated Lock call that failed deleted the lock that its lease already held |
 
 One guess was wrong. etcd denied some ranges whose end precedes their start, and I derived a rule from its interval tree.
