@@ -22,9 +22,11 @@ const (
 )
 
 type GetPointRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revision of the last archived point, or zero.
+	PreviousRevision int64 `protobuf:"varint,1,opt,name=previous_revision,json=previousRevision,proto3" json:"previous_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetPointRequest) Reset() {
@@ -57,6 +59,13 @@ func (*GetPointRequest) Descriptor() ([]byte, []int) {
 	return file_api_archivepb_archive_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *GetPointRequest) GetPreviousRevision() int64 {
+	if x != nil {
+		return x.PreviousRevision
+	}
+	return 0
+}
+
 // Point is never inside a transaction or a restore.
 type Point struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -67,10 +76,13 @@ type Point struct {
 	// Everything but the keys, such as leases and users, as in the manifest of a backup.
 	State []byte `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	// Differs between two points if a key, a lease or a user has changed.
-	Hash          uint64 `protobuf:"fixed64,5,opt,name=hash,proto3" json:"hash,omitempty"`
-	VoterCount    int32  `protobuf:"varint,6,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Hash       uint64 `protobuf:"fixed64,5,opt,name=hash,proto3" json:"hash,omitempty"`
+	VoterCount int32  `protobuf:"varint,6,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
+	// The commit times of revision and of the request's previous_revision. Each is zero if the history window lacks it.
+	CommitUnixNanos         int64 `protobuf:"varint,7,opt,name=commit_unix_nanos,json=commitUnixNanos,proto3" json:"commit_unix_nanos,omitempty"`
+	PreviousCommitUnixNanos int64 `protobuf:"varint,8,opt,name=previous_commit_unix_nanos,json=previousCommitUnixNanos,proto3" json:"previous_commit_unix_nanos,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Point) Reset() {
@@ -141,6 +153,20 @@ func (x *Point) GetHash() uint64 {
 func (x *Point) GetVoterCount() int32 {
 	if x != nil {
 		return x.VoterCount
+	}
+	return 0
+}
+
+func (x *Point) GetCommitUnixNanos() int64 {
+	if x != nil {
+		return x.CommitUnixNanos
+	}
+	return 0
+}
+
+func (x *Point) GetPreviousCommitUnixNanos() int64 {
+	if x != nil {
+		return x.PreviousCommitUnixNanos
 	}
 	return 0
 }
@@ -477,8 +503,9 @@ var File_api_archivepb_archive_proto protoreflect.FileDescriptor
 
 const file_api_archivepb_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/archivepb/archive.proto\x12\x13revstore.archive.v1\"\x11\n" +
-	"\x0fGetPointRequest\"\xac\x01\n" +
+	"\x1bapi/archivepb/archive.proto\x12\x13revstore.archive.v1\">\n" +
+	"\x0fGetPointRequest\x12+\n" +
+	"\x11previous_revision\x18\x01 \x01(\x03R\x10previousRevision\"\x95\x02\n" +
 	"\x05Point\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1a\n" +
@@ -488,7 +515,9 @@ const file_api_archivepb_archive_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12\x12\n" +
 	"\x04hash\x18\x05 \x01(\x06R\x04hash\x12\x1f\n" +
 	"\vvoter_count\x18\x06 \x01(\x05R\n" +
-	"voterCount\"w\n" +
+	"voterCount\x12*\n" +
+	"\x11commit_unix_nanos\x18\a \x01(\x03R\x0fcommitUnixNanos\x12;\n" +
+	"\x1aprevious_commit_unix_nanos\x18\b \x01(\x03R\x17previousCommitUnixNanos\"w\n" +
 	"\x12ReadChangesRequest\x12!\n" +
 	"\fmin_revision\x18\x01 \x01(\x03R\vminRevision\x12!\n" +
 	"\fmax_revision\x18\x02 \x01(\x03R\vmaxRevision\x12\x1b\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/voskar-cloud/revstore/api/archivepb"
+	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/kv"
 )
 
@@ -15,7 +16,7 @@ type archiveServer struct {
 
 func (s *archiveServer) GetPoint(
 	ctx context.Context,
-	_ *archivepb.GetPointRequest,
+	request *archivepb.GetPointRequest,
 ) (point *archivepb.Point, err error) {
 	if err := s.prepareRead(ctx, false); err != nil {
 		return nil, err
@@ -27,6 +28,8 @@ func (s *archiveServer) GetPoint(
 	if err != nil {
 		return nil, err
 	}
+	point.CommitUnixNanos = s.getCommitUnixNanos(point.Revision)
+	point.PreviousCommitUnixNanos = s.getCommitUnixNanos(request.PreviousRevision)
 	point.ClusterId = s.Backend.GetStatus().ClusterID
 	for _, member := range s.Member.ListMembers() {
 		if !member.IsLearner {
@@ -34,6 +37,16 @@ func (s *archiveServer) GetPoint(
 		}
 	}
 	return point, nil
+}
+
+// getCommitUnixNanos returns zero for a revision outside the history window.
+func (s *archiveServer) getCommitUnixNanos(revision int64) int64 {
+	if revision <= 0 {
+		return 0
+	}
+	query := &historypb.ResolveTimeRequest_Revision{Revision: revision}
+	response, _ := s.Backend.GetStore().ResolveTime(&historypb.ResolveTimeRequest{Query: query})
+	return response.GetCommitUnixNanos()
 }
 
 func (s *archiveServer) ReadChanges(

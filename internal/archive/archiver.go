@@ -42,7 +42,7 @@ var (
 		"the archive has lost its last base, so its new points cannot be restored; use another location",
 	)
 	// errGap reports that the cluster no longer has the events after the last point.
-	errGap = errors.New("the changes after the last point have left the history window")
+	errGap = errors.New("the cluster's history does not continue the last point")
 )
 
 // ForeignClusterError refuses a cluster other than that of the newest point.
@@ -263,11 +263,19 @@ func (a *archiver) waitForTakeover(ctx context.Context) {
 }
 
 func (a *archiver) getPoint(ctx context.Context) (*archivepb.Point, error) {
-	point, err := callHedged(ctx, a.CallTimeout, a.Client.GetPoint, &archivepb.GetPointRequest{})
-	newest := a.status.Newest
+	newest, request := a.status.Newest, &archivepb.GetPointRequest{}
+	if newest != nil {
+		request.PreviousRevision = newest.Revision
+	}
+	point, err := callHedged(ctx, a.CallTimeout, a.Client.GetPoint, request)
 	switch {
-	case err != nil || newest == nil || point.ClusterId == newest.ClusterID:
+	case err != nil || newest == nil:
 		return point, err
+	case point.ClusterId == newest.ClusterID:
+		archived, current := newest.CommitUnixNanos, point.PreviousCommitUnixNanos
+		if !a.hasGap && archived != 0 && current != 0 && archived != current {
+			return nil, fmt.Errorf("%w: the cluster was rolled back, and has another revision %d", errGap, newest.Revision)
+		}
 	case newest.ClusterID != a.ReplacedClusterID:
 		return nil, &ForeignClusterError{newest.ClusterID, point.ClusterId}
 	case !a.hasGap:
@@ -335,13 +343,14 @@ func (a *archiver) archivePoint(ctx context.Context) error {
 // newManifest leaves the changes unset. base may be nil unless a.hasGap.
 func (a *archiver) newManifest(point *archivepb.Point, base *Base) *Manifest {
 	manifest := &Manifest{
-		FormatVersion: formatVersion,
-		Sequence:      a.getNextSequence(),
-		ClusterID:     point.ClusterId,
-		Revision:      point.Revision,
-		Time:          time.Unix(0, point.UnixNanos).UTC(),
-		VoterCount:    int(point.VoterCount),
-		Base:          base,
+		FormatVersion:   formatVersion,
+		Sequence:        a.getNextSequence(),
+		ClusterID:       point.ClusterId,
+		Revision:        point.Revision,
+		CommitUnixNanos: point.CommitUnixNanos,
+		Time:            time.Unix(0, point.UnixNanos).UTC(),
+		VoterCount:      int(point.VoterCount),
+		Base:            base,
 	}
 	manifest.BaseSequence, manifest.OldestSequence = manifest.Sequence, manifest.Sequence
 	previous := a.status.Newest

@@ -34,6 +34,8 @@ type Manifest struct {
 	PreviousChecksum string `json:"previous_sha256,omitempty"`
 	ClusterID        uint64 `json:"cluster_id,string"`
 	Revision         int64  `json:"revision,string"`
+	// CommitUnixNanos is the commit time of Revision, or zero. It differs if the cluster has assigned Revision again.
+	CommitUnixNanos int64 `json:"commit_unix_nanos,string,omitempty"`
 	// Time never decreases from one manifest to the next.
 	Time       time.Time `json:"time"`
 	VoterCount int       `json:"voter_count"`

@@ -22,6 +22,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 	"github.com/voskar-cloud/revstore/internal/objectstore"
+	"github.com/voskar-cloud/revstore/test/internal/processtest"
 )
 
 var errInjected = errors.New("injected failure")
@@ -195,4 +196,32 @@ func TestNewRecipientGetsNewBase(t *testing.T) {
 	f.requirePoint(previous.Newest.Sequence + 1)
 	f.restoreCluster(1)
 	require.Equal(t, "first", f.getMarker())
+}
+
+func TestRolledBackClusterGetsNewBase(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
+	member, copyDirectory := f.cluster.GetMembers()[0], t.TempDir()
+	restartAfterCopy := func(source, target string) {
+		require.NoError(t, member.Stop())
+		require.NoError(t, os.RemoveAll(target))
+		require.NoError(t, os.Mkdir(target, 0o700))
+		processtest.CopyDirectory(t, source, target)
+		require.NoError(t, member.Start())
+		require.NoError(t, member.WaitUntilReady(f.ctx))
+		f.useCluster(f.cluster)
+	}
+	restartAfterCopy(member.DataDirectory, copyDirectory)
+	killArchiver := f.startArchiver()
+	archivedRevision := f.putAndWait("rolled back").Newest.Revision
+	killArchiver()
+
+	restartAfterCopy(copyDirectory, member.DataDirectory)
+	response, err := f.client.Put(f.ctx, "/other", "")
+	require.NoError(t, err)
+	require.Equal(t, archivedRevision, response.Header.Revision)
+	f.startArchiver()
+	status := f.putAndWait("later")
+	require.Len(t, status.Bases, 2)
+	f.requirePoint(status.Newest.Sequence)
 }
