@@ -36,12 +36,11 @@ The goal of no wrong plan is therefore not met. Of the 8 violations without race
 then corrected: a finalizer had deleted an ancestor, and the rules see that deletion as direct. 3 are wrong plans. None
 revives a directly deleted object. All rows precede the last correction of the oracle and the planner's last fixes.
 Those fixed two of the three (1045679 and 2169343: an operator's replacement was written after a finalizer had deleted the
-original's owner), and one of the eight without a twin (2016926). The long runs have not been repeated since.
+original's owner), and one of the eight without a twin (2016926). Later fixes covered the third (2099228) and another of the
+eight (2042857: a former owner's child was still terminating). The long runs have not been repeated since.
 
 | Open | Scenario and seed |
 |---|---|
-| A Secret is omitted whose former owner adopted it again after an orphan deletion | sequential 2099228 |
-| A child of a former owner is omitted while it is still terminating, without a conflict | racing 2042857 |
 | Not attributed to the planner or the oracle: a recreated Secret that a stale operator adopted counts as the original; a needless intermediate owner; an omitted prune; two refusals | racing 2069307, 2092670; 2023926; 2037608; 2036826, 2056662 |
 
 The violations in histories without races fell from 78 of 300 to 253 of 6,000 by corrections of the oracle alone. Fixes on

@@ -139,3 +139,22 @@ func TestUndeleteCoversSecretThatWasAdoptedAgainAfterOrphanDeletion(t *testing.T
 		})
 	}
 }
+
+func TestUndeleteRefusesFormerOwnerOfTerminatingSecret(t *testing.T) {
+	f := startFixture(t)
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	f.putObject(ownerConfigMapKey, &corev1.ConfigMap{ObjectMeta: newDependentMetadata("settings")})
+	secret := &corev1.Secret{ObjectMeta: newDependentMetadata("later", deploymentOwner, configMapOwner)}
+	f.putObject(laterSecretKey, secret)
+	f.deletePrefix(deploymentKey)
+	secret.OwnerReferences = secret.OwnerReferences[1:] // The garbage collector drops the reference.
+	f.putObject(laterSecretKey, secret)
+	f.deletePrefix(ownerConfigMapKey)
+	secret.DeletionTimestamp = new(metav1.Unix(1, 0))
+	f.putObject(laterSecretKey, secret)
+
+	keys := client.SelectKey(deploymentKey)
+	require.Contains(t, listDecisions(f.makePlan(keys, undelete)), "conflict secret/later")
+	f.deletePrefix(laterSecretKey)
+	require.Contains(t, listDecisions(f.makePlan(keys, undelete)), "create secret/later")
+}

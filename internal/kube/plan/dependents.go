@@ -19,7 +19,7 @@ type Survivor struct {
 // UID.
 func (p *Planner) addLiveDependents() {
 	owners := slices.DeleteFunc(slices.Clone(p.candidates), func(step *Step) bool {
-		return !step.IsAbsent() || step.isOutsideRequest || len(p.Graph.ListLiveDependents(step.Deleted)) == 0
+		return !step.IsAbsent() || step.isOutsideRequest || len(p.listUnremovedChildren(step.Deleted)) == 0
 	})
 	isRetained := p.findRetainedDependents(owners)
 	if !p.Request.OmitsDependents() {
@@ -39,6 +39,18 @@ func (p *Planner) addLiveDependents() {
 			p.addAdoption(owner, Survivor{object, isRetained[object]})
 		}
 	}
+}
+
+// listUnremovedChildren returns the live dependents of owner, and its former ones whose cascaded deletion is
+// unfinished. Rule 3 recreates those once they are gone.
+func (p *Planner) listUnremovedChildren(owner *graph.Incarnation) []*graph.Incarnation {
+	children := p.Graph.ListLiveDependents(owner)
+	for _, child := range owner.Children {
+		if child.Relation == graph.FormerOwner && child.IsCascaded && !child.IsRemoved() {
+			children = append(children, child.Incarnation)
+		}
+	}
+	return children
 }
 
 // findRetainedDependents returns the live descendants of owners that are cluster-scoped and have a namespaced owner,
@@ -73,7 +85,7 @@ func (p *Planner) refusePendingDeletions(
 	owner *graph.Incarnation,
 	isRetained, isVisited map[*graph.Incarnation]bool,
 ) {
-	for _, object := range p.Graph.ListLiveDependents(owner) {
+	for _, object := range p.listUnremovedChildren(owner) {
 		// An intact Pod is adopted, and a controlled one is rebuilt.
 		isHandledPod := object.Ref.Path == kube.PathPods &&
 			(object.DeletionRevision == 0 || object.GetLastVersion().GetController() != nil)
