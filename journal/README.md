@@ -21,6 +21,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [changed-tests](changed-tests.md): Whether the tests that were changed after they failed are as strict as before.
 - [proxy-review](proxy-review.md): Four levels of tests for the proxy, and their findings.
 - [data-path-review](data-path-review.md): An independent review of the new data path.
+- [recovery-and-archive-check](recovery-and-archive-check.md): An independent test of recovery and the archive.
 
 ## Replication and membership
 

@@ -7,6 +7,22 @@ Each target with its runs. A target counts as met only if every run meets it. Al
 
 The steps are short, and fixes landed between the runs, so no build has every figure.
 
+## The storm at `83019fe`, against `c534272`
+
+One 32-core host, five members, 2 million objects, steps of 8 s, the same generator, alternating. The first pair had up to 10% and 4% of steal time.
+
+| Writes/s | `c534272` | `83019fe` |
+|--:|---|---|
+| 8,000 | 7.9, 6.5, 5.6 | 8.4, 4.5, 6.0 |
+| 40,000 | 42.0, 15.9, 15.1 | 18.9, 18.4, 11.5 |
+| 56,000 | 201, 45, 51 | 68, 38, 24 |
+| 64,000 | 688 with refusals, 119, 113 | 188 with refusals, 74, 43 |
+| Highest rate held | 40,000, 56,000, 40,000 | 40,000, 56,000, 64,000 |
+
+T25 to T38 were measured on the commits that changed them, mostly on a busy host and in short runs: see [large-values](large-values.md),
+[proposal-intake](proposal-intake.md), [consistent-lists](consistent-lists.md), [cold-starts](cold-starts.md), [raw-files](raw-files.md),
+[history-reads](history-reads.md), [lease-checkpoints](lease-checkpoints.md), [slow-members](slow-members.md) and [archive](archive.md).
+
 ## Across machines
 
 `3ebc7b3`, with 300 client machines. The four columns of the first campaign each ran three times on the same members, with all three clusters running throughout. Rounds two and three alternated; the

@@ -55,6 +55,9 @@ between does not remove the record, so it is written only from cluster version 5
 in between, so it includes the sysfs inode of each Btrfs mount. Checked on a Btrfs image: verified after SIGTERM, and not after
 SIGKILL. No ZFS was available to find and test evidence of its mount, so it stays unverified.
 
+A tester then lost writes in two ways that this design had missed, both through a run on another directory in between: see
+[the bug](bugs/previous-log-trusted-after-run-on-another.md).
+
 ## The simulation's check of rescue advice
 
 Any run that ended with advice to rescue used to pass. It now fails if the intact survivors are a majority. That flagged 2 of
