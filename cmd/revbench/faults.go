@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,7 +31,11 @@ func newFaultsCommand() *cobra.Command {
 	flags.IntVar(&config.ProxyCount, "proxies", 0, "proxies, in chains of three, through which all clients connect")
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "duration of the load")
 	flags.IntVar(&config.Rate, "rate", 1000, "writes per second of the background load")
-	flags.StringVar(&config.Load.Workload, "workload", load.StormMixed, "background load: one of "+strings.Join(load.Workloads, ", "))
+	workloads := slices.DeleteFunc(slices.Clone(load.Workloads), func(workload string) bool {
+		return slices.Contains(load.ControlPlaneWorkloads, workload)
+	})
+	workloadNames := strings.Join(workloads, ", ")
+	flags.StringVar(&config.Load.Workload, "workload", load.StormMixed, "background load: one of "+workloadNames)
 	addLoadFlags(flags, &config.Load, 20_000)
 	flags.StringVarP(&output.outputPath, "output", "o", "", "file for the recorded history as JSON, written also if a check fails")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -38,6 +43,9 @@ func newFaultsCommand() *cobra.Command {
 			return err
 		}
 		config.Load.Workload = normalizeName(config.Load.Workload)
+		if !slices.Contains(workloads, config.Load.Workload) {
+			return fmt.Errorf("unsupported workload %q, expected one of %s", config.Load.Workload, workloadNames)
+		}
 		for index, name := range config.FaultNames {
 			config.FaultNames[index] = normalizeName(name)
 		}

@@ -163,6 +163,7 @@ func TestBadInputNamesTheCause(t *testing.T) {
 		"scenario restart":                                   "--server",
 		"faults --faults meteor":                             `unknown fault "meteor"`,
 		"faults --faults Kill":                               "--server",
+		"faults --workload large-cluster":                    `unsupported workload "large-cluster"`,
 		"merge main.go":                                      "read share file main.go",
 		"plot main.go":                                       "read result file main.go",
 	} {
