@@ -22,6 +22,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [proxy-review](proxy-review.md): Four levels of tests for the proxy, and their findings.
 - [data-path-review](data-path-review.md): An independent review of the new data path.
 - [recovery-and-archive-check](recovery-and-archive-check.md): An independent test of recovery and the archive.
+- [access-check](access-check.md): An independent check of permissions and history reads.
 
 ## Replication and membership
 
@@ -46,6 +47,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [proposal-intake](proposal-intake.md): Many small writes.
 - [shedding-clients](shedding-clients.md): Moving clients off a slow member.
 - [slow-members](slow-members.md): Judging slow members.
+- [write-path-check](write-path-check.md): An independent check of the write path under faults.
 
 ## State machine
 
