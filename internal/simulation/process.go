@@ -27,9 +27,9 @@ var suspendableWorkers = []string{"append", "apply", "fetch", "log read", "maint
 type process struct {
 	// isAwaitingRepair reports that the process has no replica, and advises a rescue in its log.
 	isAwaitingRepair bool
-	member     *member
-	fileSystem vfs.FS
-	agent      *bootstrap.Agent
+	member           *member
+	fileSystem       vfs.FS
+	agent            *bootstrap.Agent
 	// task is the agent's coroutine before and after the life of the replica.
 	task *worker
 	// raftID differs from the member's if the agent has adopted that of a predecessor.
