@@ -64,5 +64,18 @@ start. Such a range selects no key, so the simple rule stays and the comparison 
 
 ## Not done
 
-The simulation has no users. Patroni, Kamaji and Cilium themselves were not run. A member that has applied no users cannot
-know that authentication is on, so it accepts an attestation from any client that can connect.
+The simulation has no users. Patroni, Kamaji and Cilium themselves were not run.
+
+## A member without users
+
+A member with an empty disk cannot know that authentication is on, and at first it accepted an attestation from any client.
+With that, a tenant could make an empty member vote, and so lose acknowledged writes.
+
+| Option | Why not |
+|---|---|
+| Demand a peer certificate there | It also hits clusters without authentication, which the member cannot tell apart, and clusters without TLS have none |
+| Forward a permission check to a peer | The caller first needs a token, so the login would need a second route |
+| Poll the peers in the background | The first calls race with the first poll, and a borrowed state must be dropped when the cluster loses entries |
+| **Fetch the peers' users for each such call** | Chosen. Logins, attestations and rescue backups are rare, and nothing is kept |
+
+An attestation changes nothing until the member reaches others, but it can be given before they return. That stays a limit.

@@ -69,7 +69,7 @@ func (s *authServer) handleAuthenticate(ctx context.Context, request *pb.Authent
 		}
 	}
 	_ = s.waitForCurrentAccess(ctx)
-	access := s.Backend.GetStore().GetAccess()
+	access := s.getRecoveryAccess(ctx)
 	holder := access.FindUser(request.Name)
 	switch {
 	case !access.IsEnabled():

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -39,6 +40,8 @@ func (s *service) authorizeUnary(
 		if err := s.confirmDenial(ctx, method, checkAccess); err != nil {
 			return nil, err
 		}
+	} else if err := s.checkRecoveryCall(ctx, method); err != nil {
+		return nil, err
 	}
 	response, err = s.superviseUnary(ctx, method, request, handler)
 	isRead := method == deltapb.Delta_ReadEvents_FullMethodName
@@ -74,6 +77,30 @@ func (s *service) waitForCurrentAccess(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, accessBarrierTimeout)
 	defer cancel()
 	return s.Backend.WaitForReadIndex(ctx)
+}
+
+// getRecoveryAccess returns the users and roles for a call that works without a majority. A member with an empty or
+// old disk has not applied the enabling of authentication, so it asks the others.
+func (s *service) getRecoveryAccess(ctx context.Context) *auth.State {
+	applied, member := s.Backend.GetStore().GetAccess(), s.Backend.GetStatus()
+	if applied.IsEnabled() || s.FetchPeerAccess == nil || member.IsServing && member.LeaderID != 0 {
+		return applied
+	}
+	ctx, cancel := context.WithTimeout(ctx, accessBarrierTimeout)
+	defer cancel()
+	if fetched := s.FetchPeerAccess(ctx); fetched.GetSequence() > applied.GetSequence() {
+		return fetched
+	}
+	return applied
+}
+
+// checkRecoveryCall checks an attestation or a rescue backup against getRecoveryAccess, and accepts other calls.
+func (s *service) checkRecoveryCall(ctx context.Context, method string) error {
+	if policy := methodPolicies[method]; policy.access != RootAccess || policy.onLag.needsService(ctx) {
+		return nil
+	}
+	granted := s.identifyCallerWith(s.getRecoveryAccess(ctx), grpcserver.GetStream(ctx), true)
+	return cmp.Or(ctx.Err(), s.checkRequest(granted, RootAccess, nil)) // An ended ctx has cut the fetch short.
 }
 
 // checkRequest does not block. request is nil at the start of a stream.

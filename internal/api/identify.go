@@ -88,7 +88,10 @@ func newGrant(access *auth.State, caller auth.Identity, err error) grant {
 
 // identifyCaller does not block. With canExpire, it refuses a token that has been idle for too long.
 func (s *service) identifyCaller(stream *grpcserver.Stream, canExpire bool) grant {
-	access := s.Backend.GetStore().GetAccess()
+	return s.identifyCallerWith(s.Backend.GetStore().GetAccess(), stream, canExpire)
+}
+
+func (s *service) identifyCallerWith(access *auth.State, stream *grpcserver.Stream, canExpire bool) grant {
 	if !access.NeedsIdentity() {
 		return newGrant(access, auth.Identity{}, nil)
 	}

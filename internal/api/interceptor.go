@@ -103,6 +103,9 @@ func (i *interceptor) interceptStream(
 	if err == nil {
 		err = i.confirmDenial(stream.Context(), info.FullMethod, guarded.guard.checkStream)
 	}
+	if err == nil && !guarded.startAccess.IsEnabled() {
+		err = i.checkRecoveryCall(stream.Context(), info.FullMethod)
+	}
 	if info.FullMethod == deltapb.Delta_Subscribe_FullMethodName && i.isRenewalHeartbeat(stream.Context()) &&
 		(errors.Is(err, errNotServing) || err == nil && i.Backend.GetStatus().LeaderID == 0) {
 		err = keepRefusal(errNotServing, i.forwardRefusedStream(stream, info))

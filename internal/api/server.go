@@ -20,6 +20,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/versionpb"
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/api/lockpb"
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/status"
@@ -81,6 +82,8 @@ type Config struct {
 	ProgressNotifyInterval   time.Duration
 	// Memory bounds the requests and responses in memory.
 	Memory membudget.Budget
+	// FetchPeerAccess returns the newest users and roles that a reachable member has applied. It is nil on a proxy.
+	FetchPeerAccess func(context.Context) *auth.State
 	// GetShedEpoch is GetEpoch of grpcserver.ShedConfig.
 	GetShedEpoch func() uint64
 	// Admission is the controller of the Backend. The default is one that sees no writes.

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
 	"github.com/voskar-cloud/revstore/internal/clock"
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -168,6 +169,7 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 	})
 	current.peerMux.Handle(transport.Path, current.transport)
 	current.peerMux.Handle(snapshot.Path, current.snapshots)
+	current.peerMux.HandleFunc("GET "+formatAccessPath(identity.Cluster.ID), current.serveAccess)
 	current.etcd = &upstream.Etcd{GetEndpoints: func() []byte { return current.GetStore().GetMigration().Endpoints }, GetTLSConfig: n.etcdTLS.getConfig}
 	current.etcd.Tokens.Login, current.etcd.Tokens.MaxAge = n.etcdLogin, etcdTokenMaxAge
 	current.standby = n.newStandby(current, identity)
@@ -177,6 +179,9 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 		IsReopened: isReopened, Backend: current.Replica, Member: current.Replica, Admission: current.GetAdmission(), Registry: registry,
 		Forwarder: n.wrapForwarder(current.standby), Etcd: current.etcd, FallbackRenewer: current.renewer,
 		GetShedEpoch: n.config.selectShedEpoch(current.Replica),
+		FetchPeerAccess: func(ctx context.Context) *auth.State {
+			return n.fetchNewestAccess(ctx, current.standby.Config.ListEndpoints(), identity.Cluster.ID)
+		},
 	})
 	return current, nil
 }

@@ -8,7 +8,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 	"github.com/voskar-cloud/revstore/test/internal/processtest"
@@ -184,4 +188,30 @@ func TestRecoveryWithoutMajorityNeedsRoot(t *testing.T) {
 			f.RunRevctl("snapshot", "restore", backupPath, "--voters=1", "--data-dir="+member.DataDirectory),
 		)
 	})
+}
+
+func TestMemberWithEmptyDiskChecksRecoveryAgainstUsersOfPeers(t *testing.T) {
+	t.Parallel()
+	f := startEnabledFixture(t, localcluster.Config{MemberCount: 3})
+	survivor, wiped := f.Members[0], f.Members[1]
+	f.requireTenantIsRestricted(survivor.ClientURL)
+	tenant := f.newTokenCaller("tenant")
+	f.ApplyToEach((*localcluster.Member).Kill, f.Members[1:]...)
+	require.NoError(t, os.RemoveAll(wiped.DataDirectory))
+	require.NoError(t, wiped.Start())
+
+	attest := func(from caller) error {
+		ctx, connection := f.dialServer(wiped.ClientURL, from)
+		_, err := historypb.NewHistoryClient(connection).Attest(ctx, &historypb.AttestRequest{}, grpc.WaitForReady(true))
+		return err
+	}
+	require.ErrorIs(t, attest(caller{}), rpctypes.ErrGRPCUserEmpty)
+	require.ErrorIs(t, attest(tenant), rpctypes.ErrGRPCPermissionDenied)
+	_, err := f.RunRevctl("snapshot", "save", filepath.Join(t.TempDir(), "backup"), "--without-quorum", "--yes",
+		"--endpoints="+wiped.ClientURL, "--user=tenant:"+password)
+	require.ErrorContains(t, err, "permission denied")
+
+	f.root = f.newClient("root", wiped.ClientURL)
+	err = attest(f.newTokenCaller("root"))
+	require.False(t, auth.IsDenial(err), err)
 }
