@@ -14,7 +14,7 @@ The simulation had passed 100,000 seeds, so the review read for what it cannot s
 | A purge stopped a member with a full disk. | `Rotate` compares the free space itself, so its error bypasses the file system wrapper that waits for space. A purge is what an operator does on a full disk. | The rotation is skipped, and requested again. | `TestPurgeWaitsForSpaceOnFullDisk` |
 | A purge could be confirmed while log files still held its values. | `EraseLog` took a log that starts after the purge as erased. Ordinary truncation keeps up to four files for reuse, and a member that is catching up can pass the purge that way. | Erasure also requires a rotation after the purge. | `TestErasureCoversFilesKeptForReuse` |
 | The leader's queue had no bound while nothing committed. | A comment derived the bound from each member's limit, but a proposal that times out frees its member's share and stayed queued. With a majority's disks stalled, the queue could grow by 32 MiB per member every 7 s, to be applied long after the clients had given up. | The leader drops records below their proposer's lowest pending sequence number. | `TestLeaderDropsQueuedWritesThatTimedOut` |
-| A watch event kept its whole log entry in memory. | Keys and values alias their command, and an uncompressed command aliased an entry of up to 256 KiB. The hub counts only the event, so a watch on a small share of the keys could hold many times its bound. The amplification was derived, not measured. | Uncompressed commands are copied. | `TestDecodedCommandSharesNoMemoryWithEntry` |
+| A watch event kept its whole log entry in memory. | Keys and values alias their command, and an uncompressed command aliased an entry of up to 256 KiB. The hub counts only the event, so a watch on a small share of the keys could hold many times its bound. The amplification was derived, not measured. | Uncompressed commands were copied. Now whoever retains a part of one copies that. | `TestEntriesHaveSameResultsOnUnequalMembers` erases each command after its application |
 | A transaction of only comparisons was answered from local state, even without a leader. | "Every operation is serializable" is true of no operations. etcd does the same, but it breaks P2. | Such a transaction waits for a read index. | `TestOnlySerializableReadsSucceedWithoutLeader` |
 | One client that stalled in the HTTP/2 handshake could delay a stop, or a self-repair, by two minutes. | gRPC waits for handshakes even in a forced stop. | The handshake timeout is 5 s. | `TestShutdownDoesNotWaitForStalledHandshake` |
 

@@ -127,12 +127,16 @@ func compareUnequalMembers(t *testing.T, seed uint64) {
 	)}
 	for range roundCount {
 		expectedOutcomes, expectedKeys := reference.applyRound(batches), reference.readKeys()
+		expectedEvents := reference.readEvents()
 		for _, member := range members {
-			for index, outcomes := range member.applyRound(batches) {
+			for index, outcomes := range member.applyRoundCopy(batches) {
 				require.Equal(t, expectedOutcomes[index], outcomes, "entry %d with %+v", index, member.memberOptions)
 			}
 			require.Equal(t, reference.store.GetHash(), member.store.GetHash(), "entry %d with %+v", g.lastIndex, member.memberOptions)
 			require.Equal(t, expectedKeys, member.readKeys(), "entry %d with %+v", g.lastIndex, member.memberOptions)
+			if member.stream != nil {
+				require.Equal(t, expectedEvents, member.readEvents(), "entry %d with %+v", g.lastIndex, member.memberOptions)
+			}
 		}
 		batches = g.drawRound()
 	}

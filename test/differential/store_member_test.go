@@ -1,6 +1,7 @@
 package differential
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage/memory"
 	"github.com/voskar-cloud/revstore/internal/storage/segment"
 	"github.com/voskar-cloud/revstore/internal/vfs"
+	"github.com/voskar-cloud/revstore/internal/watch"
 )
 
 // memberOptions holds the properties of a member that must not affect the result of an entry.
@@ -36,12 +38,24 @@ type storeMember struct {
 	engine    storage.Engine
 	store     *mvcc.Store
 	isWatched bool
+	// If every round is watched, stream watches all keys of hub with prev_kv. Otherwise both are nil.
+	hub    *watch.Hub
+	stream *watch.Stream
 }
 
 func openStoreMember(t *testing.T, seed uint64, options memberOptions) *storeMember {
 	m := &storeMember{memberOptions: options, generator: generator{Rand: rand.New(rand.NewPCG(seed, 1))}, t: t, path: t.TempDir()}
 	m.openStore()
 	t.Cleanup(m.closeStore)
+	if options.watchedPercent == 100 {
+		m.hub = watch.NewHub(watch.Config{})
+		m.hub.SetSource(m.store)
+		m.stream = m.hub.OpenStream(watch.StreamOptions{})
+		m.stream.HandleRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
+			CreateRequest: &pb.WatchCreateRequest{RangeEnd: []byte{0}, PrevKv: true},
+		}})
+		t.Cleanup(m.stream.Close)
+	}
 	return m
 }
 
@@ -70,7 +84,50 @@ func (m *storeMember) NeedsValues([]byte) bool { return m.isWatched }
 func (*storeMember) OmitEvent([]byte, kv.Revision) {}
 
 // Publish implements mvcc.Observer.
-func (*storeMember) Publish([]kv.Change, kv.Revision, kv.Revision) {}
+func (m *storeMember) Publish(changes []kv.Change, revision, oldestWatchRevision kv.Revision) {
+	if m.hub != nil {
+		m.hub.Publish(changes, revision, oldestWatchRevision)
+	}
+}
+
+// readEvents returns the events since its last call.
+func (m *storeMember) readEvents() (events []string) {
+	for hasMore := true; hasMore; {
+		responses, hasMoreResponses, err := m.stream.Poll()
+		require.NoError(m.t, err)
+		for index := range responses {
+			decoded, err := responses[index].Decode()
+			require.NoError(m.t, err)
+			for _, event := range decoded.Events {
+				events = append(events, event.String())
+			}
+		}
+		hasMore = hasMoreResponses
+	}
+	return events
+}
+
+// applyRoundCopy is applyRound for commands that share one buffer, as those of a log entry do. The member must not
+// modify the buffer. It must not retain it either, so the buffer is cleared afterwards.
+func (m *storeMember) applyRoundCopy(batches []mvcc.Batch) map[uint64][]string {
+	var original []byte
+	for _, batch := range batches {
+		original = append(original, bytes.Join(batch.Commands, nil)...)
+	}
+	buffer, offset := bytes.Clone(original), 0
+	batches = slices.Clone(batches)
+	for index := range batches {
+		batches[index].Commands = slices.Clone(batches[index].Commands)
+		for position, command := range batches[index].Commands {
+			batches[index].Commands[position] = buffer[offset : offset+len(command)]
+			offset += len(command)
+		}
+	}
+	outcomes := m.applyRound(batches)
+	require.Equal(m.t, original, buffer, "commands were modified with %+v", m.memberOptions)
+	clear(buffer)
+	return outcomes
+}
 
 // applyRound splits batches into a random number of Apply calls, and returns the outcomes of local entries by log index.
 func (m *storeMember) applyRound(batches []mvcc.Batch) map[uint64][]string {
