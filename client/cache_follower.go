@@ -48,14 +48,14 @@ func (f *cacheFollower) Collect(metrics chan<- prometheus.Metric) {
 	f.linkMetrics.Load().Collect(metrics)
 }
 
-func (f *cacheFollower) createLink() *upstream.Link {
+func (f *cacheFollower) createLink() *upstream.FailoverClient {
 	f.linkMetrics.Store(prometheus.NewRegistry())
 	f.linkConfig.Registerer = f.linkMetrics.Load()
-	return upstream.NewLink(f.linkConfig)
+	return upstream.NewFailoverClient(f.linkConfig)
 }
 
 // followClusters returns when the cache is closed.
-func (f *cacheFollower) followClusters(link *upstream.Link) {
+func (f *cacheFollower) followClusters(link *upstream.FailoverClient) {
 	for f.lifetime.Err() == nil {
 		group, ctx := errgroup.WithContext(f.lifetime)
 		group.Go(func() error { return link.Run(ctx) })
@@ -75,7 +75,7 @@ func (f *cacheFollower) followClusters(link *upstream.Link) {
 	close(f.stopped)
 }
 
-func (f *cacheFollower) followCluster(ctx context.Context, link *upstream.Link) {
+func (f *cacheFollower) followCluster(ctx context.Context, link *upstream.FailoverClient) {
 	for ctx.Err() == nil {
 		runStep := f.runSubscription
 		if f.loadCause != nil {
@@ -93,7 +93,7 @@ func (f *cacheFollower) followCluster(ctx context.Context, link *upstream.Link) 
 	}
 }
 
-func (f *cacheFollower) loadRange(ctx context.Context, link *upstream.Link) error {
+func (f *cacheFollower) loadRange(ctx context.Context, link *upstream.FailoverClient) error {
 	var versions []*mvccpb.KeyValue
 	summary, err := link.ScanRange(ctx, wire.NewRangeRequest(f.keys), func(chunk []*mvccpb.KeyValue) error {
 		versions = append(versions, chunk...)
@@ -114,7 +114,7 @@ func (f *cacheFollower) loadRange(ctx context.Context, link *upstream.Link) erro
 	return nil
 }
 
-func (f *cacheFollower) runSubscription(ctx context.Context, link *upstream.Link) (err error) {
+func (f *cacheFollower) runSubscription(ctx context.Context, link *upstream.FailoverClient) (err error) {
 	session, err := link.WaitForSession(ctx)
 	if err != nil {
 		return err

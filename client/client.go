@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
-	memberstatus "github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 var (
@@ -65,7 +65,7 @@ func (c *Client) LimitContext(ctx context.Context) (context.Context, context.Can
 
 // WithHistory returns a context in which clientv3's Get, Watch and read-only Txn reach every retained revision, also
 // what Compact hides: Kubernetes Secrets and, with --hide-compacted-revisions, all keys.
-func WithHistory(ctx context.Context) context.Context { return memberstatus.AllowHistory(ctx) }
+func WithHistory(ctx context.Context) context.Context { return rpcmeta.AllowHistory(ctx) }
 
 type unaryMethod[Request, Response any] func(context.Context, Request, ...grpc.CallOption) (Response, error)
 

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
@@ -31,7 +32,7 @@ type batchWatchClient struct {
 
 func (c *batchWatchClient) Watch(ctx context.Context, options ...grpc.CallOption) (etcdserverpb.Watch_WatchClient, error) {
 	codec := grpc.ForceCodecV2(batchCodec{client: c})
-	ctx = metadata.AppendToOutgoingContext(ctx, wire.AcceptsZstdKey, "true", wire.AcceptsLZ4Key, "true")
+	ctx = metadata.AppendToOutgoingContext(ctx, rpcmeta.AcceptsZstdKey, "true", rpcmeta.AcceptsLZ4Key, "true")
 	stream, err := c.watcher.client.history.WatchBatches(ctx, append([]grpc.CallOption{codec}, options...)...)
 	if err != nil {
 		return nil, err

@@ -20,7 +20,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.job }} has no majority of running members, so writes and default reads fail."
+          summary: "{{ $labels.job }} has no majority of running members, so writes and linearizable reads fail."
       - alert: RevstoreNoLeader
         expr: >-
           etcd_server_has_leader == 0

@@ -2,11 +2,9 @@ package api
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"path"
-	"strings"
 	"sync"
 	"time"
 
@@ -22,12 +20,10 @@ import (
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
-	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 const (
-	// forwardedForKey is the metadata to which each forwarder of an audited call appends its client.
-	forwardedForKey = "revstore-forwarded-for-bin"
 	// These bound the description of a request in an audit line.
 	maxAuditedKeyCount     = 10
 	maxAuditedRequestBytes = 4 << 10
@@ -47,12 +43,12 @@ func (s *service) needsAudit(ctx context.Context, method string) bool {
 	}
 	switch method {
 	case pb.KV_DeleteRange_FullMethodName:
-		return status.RequestsAudit(ctx)
+		return rpcmeta.RequestsAudit(ctx)
 	case historypb.History_ListVersions_FullMethodName:
 		return true
 	case pb.KV_Range_FullMethodName, pb.KV_RangeStream_FullMethodName, pb.KV_Txn_FullMethodName,
 		pb.Watch_Watch_FullMethodName:
-		return status.ReadsHistory(ctx) && !grpcserver.GetStream(ctx).IsFromProxy() // A proxy audits its own clients.
+		return rpcmeta.ReadsHistory(ctx) && !grpcserver.GetStream(ctx).IsFromProxy() // A proxy audits its own clients.
 	case deltapb.Delta_ReadEvents_FullMethodName:
 		return !grpcserver.GetStream(ctx).IsFromProxy()
 	default:
@@ -101,23 +97,15 @@ func (s *service) newAuditedCall(ctx context.Context) *auditedCall {
 	client, _ := peer.FromContext(ctx)
 	pairs, _ := metadata.FromIncomingContext(ctx)
 	call := &auditedCall{
-		address: client.Addr.String(), subject: getSubject(grpcserver.GetStream(ctx).GetTLSState()), forwardedFor: pairs.Get(forwardedForKey),
+		address: client.Addr.String(), subject: grpcserver.GetCertificateSubject(
+			grpcserver.GetStream(ctx).GetTLSState(),
+		), forwardedFor: pairs.Get(rpcmeta.ForwardedForKey),
 	}
 	call.user = s.identifyCaller(grpcserver.GetStream(ctx), true).caller.User
-	call.ctx = metadata.NewIncomingContext(ctx, metadata.Join(pairs, describeClient(call.address, call.subject)))
+	call.ctx = metadata.NewIncomingContext(
+		ctx, metadata.Join(pairs, rpcmeta.DescribeClient(call.address, call.subject)),
+	)
 	return call
-}
-
-func describeClient(address, subject string) metadata.MD {
-	return metadata.Pairs(forwardedForKey, strings.TrimSpace(address+" "+subject))
-}
-
-// getSubject returns "" unless state, which may be nil, has a verified client certificate.
-func getSubject(state *tls.ConnectionState) string {
-	if state == nil || len(state.VerifiedChains) == 0 {
-		return ""
-	}
-	return state.VerifiedChains[0][0].Subject.String()
 }
 
 // recordRequest omits values and passwords.
@@ -172,7 +160,7 @@ func (c *auditedCall) writeLine(logger *slog.Logger, method string, err error) {
 	if c.user != "" {
 		record.Add("user", c.user)
 	}
-	if reason := status.GetReason(c.ctx); reason != "" {
+	if reason := rpcmeta.GetReason(c.ctx); reason != "" {
 		record.Add("reason", reason)
 	}
 	if c.forwardedFor != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/watch"
 )
 
@@ -26,7 +27,7 @@ var errAccessChanged = grpcstatus.Error(codes.Unavailable,
 
 var errUnidentifiedLink = grpcstatus.Error(codes.FailedPrecondition, "revstore: authentication is enabled, so upgrade "+
 	"this proxy or Go client; another client of the Delta service needs a token, or the metadata "+
-	grpcserver.LinkKey+": "+grpcserver.ClientLink)
+	rpcmeta.LinkKey+": "+rpcmeta.ClientLink)
 
 // accessGuard follows the permissions of a stream's caller. It is safe for concurrent use.
 type accessGuard struct {
@@ -93,7 +94,7 @@ func (g *accessGuard) isUnidentifiedLink(granted *grant) bool {
 	isDelta := g.method == deltapb.Delta_Subscribe_FullMethodName ||
 		g.method == deltapb.Delta_ExecuteTxns_FullMethodName
 	return isDelta && granted.caller.User != "" && granted.caller.Revision == 0 &&
-		!g.stream.HasMetadata(grpcserver.LinkKey)
+		!g.stream.HasMetadata(rpcmeta.LinkKey)
 }
 
 // identifyTxn returns the caller of a transaction of ExecuteTxns, whose header has named. Only a trusted proxy may name

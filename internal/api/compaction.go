@@ -11,12 +11,13 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
-	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 // checkVisible returns the compacted error if Compact has hidden revision from the call. Zero or less is the current one.
 func (s *service) checkVisible(ctx context.Context, revision int64) error {
-	if revision > 0 && kv.Revision(revision) < s.Backend.GetStore().GetOldestVisibleRevision() && !status.ReadsHistory(ctx) {
+	if revision > 0 && kv.Revision(revision) < s.Backend.GetStore().GetOldestVisibleRevision() &&
+		!rpcmeta.ReadsHistory(ctx) {
 		return rpctypes.ErrGRPCCompacted
 	}
 	return nil
@@ -25,7 +26,8 @@ func (s *service) checkVisible(ctx context.Context, revision int64) error {
 // hidesSecrets reports whether the call must not read Kubernetes Secrets at revision. kube-apiserver lets its users
 // choose the revision of a list or a watch, and relies on Compact to end their access to deleted Secrets.
 func (s *service) hidesSecrets(ctx context.Context, revision int64) bool {
-	return revision > 0 && kv.Revision(revision) < s.Backend.GetStore().GetCompactRevision() && !status.ReadsHistory(ctx)
+	return revision > 0 && kv.Revision(revision) < s.Backend.GetStore().GetCompactRevision() &&
+		!rpcmeta.ReadsHistory(ctx)
 }
 
 // checkRangeVisible is checkVisible, and also refuses a request for hidden Secrets. Only the keys of its result show

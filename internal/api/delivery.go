@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 const (
@@ -36,7 +37,7 @@ func newStallPolicy(config Config) *stallPolicy {
 // reserveRequest takes the memory of a large unary request. One that does not fit is refused: during a wait, the
 // connection would have to buffer it all the same.
 func (s *service) reserveRequest(stream *grpcserver.Stream, sizeBytes int) (release func(), err error) {
-	if s.reads.findGatewayCallByID(stream.ListMetadata(gatewayCallKey)) != nil {
+	if s.reads.findGatewayCallByID(stream.ListMetadata(rpcmeta.GatewayCallKey)) != nil {
 		return func() {}, nil // The charge of its gatewayBody covers it.
 	}
 	var memory allocation

@@ -35,7 +35,7 @@ type CallForwarder interface {
 	ForwardStream(method string, client grpc.ServerStream) error
 }
 
-// Forwarder repeats calls on another revstore server. See upstream.Link.
+// Forwarder repeats calls on another revstore server. See upstream.FailoverClient.
 type Forwarder interface {
 	CallForwarder
 	ForwardRangeStream(request *pb.RangeRequest, order status.ReadOrder, client pb.KV_RangeStreamServer) error

@@ -21,7 +21,7 @@ func (leaderlessBackend) GetStatus() status.Status { return status.Status{} }
 
 func TestForwardedListsThatWaitForMemoryFailInTimeWithoutServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		link, startTime := upstream.NewLink(upstream.Config{}), time.Now()
+		link, startTime := upstream.NewFailoverClient(upstream.Config{}), time.Now()
 		s := newService(Config{Backend: leaderlessBackend{}, Memory: membudget.MinBudget, Forwarder: link}.applyDefaults())
 		var calls errgroup.Group
 		for range 120 {

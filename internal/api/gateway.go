@@ -19,6 +19,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 const (
@@ -51,7 +52,7 @@ func newGateway(
 		}}),
 		runtime.WithErrorHandler(writeGatewayError),
 		runtime.WithMetadata(func(_ context.Context, request *http.Request) metadata.MD {
-			client := describeClient(request.RemoteAddr, getSubject(request.TLS))
+			client := rpcmeta.DescribeClient(request.RemoteAddr, grpcserver.GetCertificateSubject(request.TLS))
 			return metadata.Join(client, nameGatewayCaller(request))
 		}))
 	for _, registerService := range []func(context.Context, *runtime.ServeMux, *grpc.ClientConn) error{
@@ -69,7 +70,7 @@ func newGateway(
 // nameGatewayCaller returns the metadata that follows any caller whom the client has named itself.
 func nameGatewayCaller(request *http.Request) metadata.MD {
 	token := grpcserver.ParseToken(request.Header.Get("Grpc-Metadata-Token"), request.Header.Get("Authorization"))
-	return metadata.Pairs(grpcserver.CallerKey, auth.Credentials{
+	return metadata.Pairs(rpcmeta.CallerKey, auth.Credentials{
 		Token:           token,
 		CertificateName: grpcserver.GetCertificateName(request.TLS),
 	}.Encode())
@@ -98,7 +99,7 @@ func addGatewayClient(ctx context.Context) context.Context {
 	}
 	pairs, _ := metadata.FromOutgoingContext(ctx)
 	pairs = metadata.Join(pairs) // It may be nil.
-	pairs.Set(grpcserver.GatewayClientKey, grpcserver.NameGatewayClient(client))
+	pairs.Set(rpcmeta.GatewayClientKey, grpcserver.NameGatewayClient(client))
 	return metadata.NewOutgoingContext(ctx, pairs)
 }
 

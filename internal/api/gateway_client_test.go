@@ -19,6 +19,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 // newHTTP2Transport returns a transport with its own connection.
@@ -33,7 +34,7 @@ func newHTTP2Transport(t *testing.T) *http.Transport {
 func openGatewayStream(ctx context.Context, t *testing.T, transport http.RoundTripper, url, body string) (firstLine string) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
 	require.NoError(t, err)
-	request.Header.Set("Grpc-Metadata-"+grpcserver.GatewayClientKey, "claimed")
+	request.Header.Set("Grpc-Metadata-"+rpcmeta.GatewayClientKey, "claimed")
 	response, err := transport.RoundTrip(request)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = response.Body.Close() })

@@ -13,14 +13,13 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 const (
 	// gatewayCopyCount is the memory of a message in the gateway, in multiples of its received size. It is received,
 	// decoded, and encoded again.
 	gatewayCopyCount = 3
-	// gatewayCallKey is the metadata that links a unary call to its element of readLimiter.gatewayCalls.
-	gatewayCallKey = "revstore-gateway-call"
 )
 
 // gatewayCall is the http.ResponseWriter of one request of the gateway, and holds the memory of its response.
@@ -76,7 +75,7 @@ func (l *readLimiter) linkGatewayCall(
 	}
 	l.gatewayCalls.Store(id, call)
 	defer l.gatewayCalls.Delete(id)
-	ctx = metadata.AppendToOutgoingContext(addGatewayClient(ctx), gatewayCallKey, id)
+	ctx = metadata.AppendToOutgoingContext(addGatewayClient(ctx), rpcmeta.GatewayCallKey, id)
 	return holdRefusal(ctx, call.body.service.RequestTimeout, func() error {
 		return invoke(ctx, method, request, response, connection, options...)
 	})
@@ -84,7 +83,7 @@ func (l *readLimiter) linkGatewayCall(
 
 // findGatewayCall returns nil unless ctx belongs to a unary call of this server's gateway.
 func (l *readLimiter) findGatewayCall(ctx context.Context) *gatewayCall {
-	return l.findGatewayCallByID(metadata.ValueFromIncomingContext(ctx, gatewayCallKey))
+	return l.findGatewayCallByID(metadata.ValueFromIncomingContext(ctx, rpcmeta.GatewayCallKey))
 }
 
 func (l *readLimiter) findGatewayCallByID(ids []string) *gatewayCall {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 const (
@@ -97,7 +98,7 @@ func (s *service) identifyCallerWith(access *auth.State, stream *grpcserver.Stre
 	}
 	var buffer [usualChainLength]auth.Credentials
 	chain := stream.AppendCredentials(buffer[:0])
-	if len(chain) == 1 && stream.HasMetadata(grpcserver.SharedConnectionKey) {
+	if len(chain) == 1 && stream.HasMetadata(rpcmeta.SharedConnectionKey) {
 		return newGrant(access, auth.Identity{}, errUnidentifiedLink) // The proxy relays a call without its caller.
 	}
 	caller, err := s.identifyChain(access, chain, canExpire)

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
@@ -20,6 +18,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -160,7 +159,7 @@ func (i *interceptor) admitCall(ctx context.Context, method string) error {
 func (i *interceptor) checkAdmission(ctx context.Context, method string) error {
 	member := i.Backend.GetStatus()
 	if member.IsServing || !methodPolicies[method].onLag.needsService(ctx) {
-		if member.LeaderID == 0 && requiresLeader(ctx) && !i.canRenewOnOtherMember(ctx, method) {
+		if member.LeaderID == 0 && rpcmeta.RequiresLeader(ctx) && !i.canRenewOnOtherMember(ctx, method) {
 			return rpctypes.ErrGRPCNoLeader
 		}
 		return nil
@@ -177,7 +176,7 @@ func (i *interceptor) superviseStream(ctx context.Context, method string, isLoca
 	if methodPolicies[method].lifetime == endsByItself {
 		return <-done
 	}
-	needsLeader, lastLeaderTime := requiresLeader(ctx), time.Now()
+	needsLeader, lastLeaderTime := rpcmeta.RequiresLeader(ctx), time.Now()
 	return i.waitForStream(done, func(now time.Time) error {
 		member := i.Backend.GetStatus()
 		// A member that is catching up has outdated permissions, and has no guard for the streams that it forwards.
@@ -222,11 +221,7 @@ func (i *interceptor) waitForStream(done <-chan error, checkMember func(now time
 
 // needsService reports whether only a serving member may handle the call of ctx.
 func (r lagRoute) needsService(ctx context.Context) bool {
-	return r != serveOnLag && (r != serveOnRequest || !status.IsAllowedWithoutQuorum(ctx))
-}
-
-func requiresLeader(ctx context.Context) bool {
-	return slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
+	return r != serveOnLag && (r != serveOnRequest || !rpcmeta.IsAllowedWithoutQuorum(ctx))
 }
 
 // convertError returns err as a gRPC status. An error that is neither a status nor a context's comes from this

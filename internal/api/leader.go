@@ -7,11 +7,13 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 // superviseUnary is serveUnary, except that a call that requires a leader ends once the leader is lost.
 func (s *service) superviseUnary(ctx context.Context, method string, request any, handler grpc.UnaryHandler) (any, error) {
-	if !requiresLeader(ctx) {
+	if !rpcmeta.RequiresLeader(ctx) {
 		return s.serveUnary(ctx, method, request, handler)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)

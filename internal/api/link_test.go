@@ -33,7 +33,7 @@ import (
 )
 
 // startLink returns a link with a session, and the result of its Run.
-func startLink(t *testing.T, config upstream.Config, addresses ...string) (*upstream.Link, <-chan error) {
+func startLink(t *testing.T, config upstream.Config, addresses ...string) (*upstream.FailoverClient, <-chan error) {
 	config.Logger = slog.New(slog.DiscardHandler)
 	config.ListEndpoints = func() (endpoints []url.URL) {
 		for _, address := range addresses {
@@ -41,7 +41,7 @@ func startLink(t *testing.T, config upstream.Config, addresses ...string) (*upst
 		}
 		return endpoints
 	}
-	link, result := upstream.NewLink(config), make(chan error, 1)
+	link, result := upstream.NewFailoverClient(config), make(chan error, 1)
 	var runner sync.WaitGroup
 	runner.Go(func() { result <- link.Run(t.Context()) })
 	t.Cleanup(runner.Wait)
@@ -349,14 +349,18 @@ func TestLinkDoesNotReturnToPreferredEndpointOfAnotherCluster(t *testing.T) {
 	clusterID := own.backend.GetStatus().ClusterID
 	routes.Store(hosts[0], own.getAddress())
 	routes.Store(hosts[1], own.getAddress())
-	var links []*upstream.Link
+	var links []*upstream.FailoverClient
 	for range 30 {
-		link, _ := startLink(t, upstream.Config{Dial: dial, ClusterID: clusterID, Probation: 100 * time.Millisecond}, hosts...)
+		link, _ := startLink(
+			t, upstream.Config{Dial: dial, ClusterID: clusterID, FailbackDelay: 100 * time.Millisecond}, hosts...,
+		)
 		links = append(links, link)
 	}
 	routes.Store(hosts[2], foreign.getAddress())
 	require.Never(t, func() bool {
-		return slices.ContainsFunc(links, func(link *upstream.Link) bool { return link.GetStatus().ClusterID != clusterID })
+		return slices.ContainsFunc(
+			links, func(link *upstream.FailoverClient) bool { return link.GetStatus().ClusterID != clusterID },
+		)
 	}, time.Second, 10*time.Millisecond)
 }
 

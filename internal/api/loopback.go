@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 // loopback lets a server call itself through its whole pipeline.
@@ -42,8 +43,8 @@ func newLoopback(maxResponseBytes int) loopback {
 
 // newLoopbackContext returns the context for calls on behalf of the incoming call of ctx.
 func newLoopbackContext(ctx context.Context) context.Context {
-	pairs := metadata.MD{grpcserver.CallerKey: grpcserver.GetStream(ctx).EncodeCredentials()}
-	if requiresLeader(ctx) {
+	pairs := metadata.MD{rpcmeta.CallerKey: grpcserver.GetStream(ctx).EncodeCredentials()}
+	if rpcmeta.RequiresLeader(ctx) {
 		pairs.Set(rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)
 	}
 	return addGatewayClient(metadata.NewOutgoingContext(ctx, pairs))

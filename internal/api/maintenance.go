@@ -19,6 +19,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/buildinfo"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -48,7 +49,9 @@ func (s *maintenanceServer) Status(ctx context.Context, _ *pb.StatusRequest) (*p
 		return nil, err
 	}
 	if stream := grpcserver.FindStream(ctx); stream != nil {
-		_ = stream.SetHeader(metadata.Pairs(buildinfo.HeaderKey, buildinfo.GetVersion())) // It fails only for an ended call.
+		_ = stream.SetHeader(
+			metadata.Pairs(rpcmeta.BuildKey, buildinfo.GetVersion()),
+		) // It fails only for an ended call.
 	}
 	member, usage, store := s.Backend.GetStatus(), s.Member.GetUsage(), s.Backend.GetStore()
 	var problems []string
@@ -59,7 +62,7 @@ func (s *maintenanceServer) Status(ctx context.Context, _ *pb.StatusRequest) (*p
 		problems = append(problems, fmt.Sprintf("memberID:%d alarm:%s", alarm.MemberID, alarm.Type))
 	}
 	// etcd's tools take any error for a failure, and a slow member works.
-	if status.IsAllowedWithoutQuorum(ctx) {
+	if rpcmeta.IsAllowedWithoutQuorum(ctx) {
 		problems = append(problems, describeSlowness(member)...)
 	}
 	return &pb.StatusResponse{
@@ -82,7 +85,7 @@ func (s *maintenanceServer) Status(ctx context.Context, _ *pb.StatusRequest) (*p
 // waitUntilCaughtUp keeps Status from reporting less than this member did before its restart.
 func (s *maintenanceServer) waitUntilCaughtUp(ctx context.Context) error {
 	deadline := time.Now().Add(s.RequestTimeout)
-	for s.Backend.GetStatus().IsStarting && !status.IsAllowedWithoutQuorum(ctx) && ctx.Err() == nil {
+	for s.Backend.GetStatus().IsStarting && !rpcmeta.IsAllowedWithoutQuorum(ctx) && ctx.Err() == nil {
 		if time.Now().After(deadline) {
 			return errNotServing
 		}
@@ -145,7 +148,7 @@ func (s *maintenanceServer) MoveLeader(ctx context.Context, request *pb.MoveLead
 // Snapshot streams a backup, its padding and, as a message of its own, the SHA-256 of both.
 func (s *maintenanceServer) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
 	// A survivor may only have missed the cutover, which is then in its unapplied log or in another's.
-	if s.Backend.GetStore().IsMigrating() && !status.IsAllowedWithoutQuorum(stream.Context()) {
+	if s.Backend.GetStore().IsMigrating() && !rpcmeta.IsAllowedWithoutQuorum(stream.Context()) {
 		return grpcstatus.Error(codes.FailedPrecondition, "revstore: before the cutover of a migration, only etcd has all writes: save a snapshot of etcd")
 	}
 	select {

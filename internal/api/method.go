@@ -32,7 +32,7 @@ const (
 	forwardOnLag   lagRoute = iota
 	refuseOnLag             // The answer describes this member's own data, or the client selects a member by itself.
 	serveOnLag              // The call diagnoses or recovers a member that cannot catch up.
-	serveOnRequest          // As serveOnLag with status.AllowWithoutQuorum, and otherwise as forwardOnLag.
+	serveOnRequest          // As serveOnLag with rpcmeta.AllowWithoutQuorum, and otherwise as forwardOnLag.
 )
 
 // proxyRoute is the route of a call on a proxy.

@@ -33,6 +33,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/storage/memory"
 )
@@ -104,8 +105,8 @@ var serverStates = []serverState{
 	{name: "stalled", status: status.Status{IsServing: true, LeaderID: 1, IsStalled: true}, hasForwarder: true},
 	{name: "lagging", status: status.Status{LeaderID: 2}, hasForwarder: true},
 	{name: "lagging-alone", status: status.Status{LeaderID: 2}},
-	{name: "without-quorum", addMetadata: status.AllowWithoutQuorum},
-	{name: "bandwidth-limited", status: status.Status{LeaderID: 2, NeedsLink: true}, hasForwarder: true},
+	{name: "without-quorum", addMetadata: rpcmeta.AllowWithoutQuorum},
+	{name: "bandwidth-limited", status: status.Status{LeaderID: 2, IsBandwidthLimited: true}, hasForwarder: true},
 	{name: "hash-unconfirmed", status: status.Status{LeaderID: 2, IsHashUnconfirmed: true}, hasForwarder: true},
 	{name: "migrating", status: status.Status{IsServing: true, LeaderID: 1}, isMigrating: true},
 	{name: "proxy", status: status.Status{IsServing: true, LeaderID: 1}, isProxy: true, hasForwarder: true},

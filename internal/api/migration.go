@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -21,6 +20,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -36,8 +36,9 @@ var (
 		`revstore: nothing was written, because a cutover is in progress or etcd has a CORRUPT alarm; if "revctl migrate cutover" has failed, repeat or abort it`)
 )
 
-// defaultReadSuffix clears the field serializable, number 7, of an encoded RangeRequest: the last value of a field counts.
-var defaultReadSuffix = mem.SliceBuffer{7 << 3, 0}
+// linearizableReadSuffix clears the field serializable, number 7, of an encoded RangeRequest: the last value of a field
+// counts.
+var linearizableReadSuffix = mem.SliceBuffer{7 << 3, 0}
 
 // EtcdForwarder repeats calls on the source of a migration. See upstream.Etcd.
 type EtcdForwarder interface {
@@ -104,7 +105,7 @@ func (s *service) isServedByEtcd(ctx context.Context, method string) bool {
 
 // needsEtcd reports whether etcd must answer the call of ctx during a migration.
 func (r migrationRoute) needsEtcd(ctx context.Context) bool {
-	return r == sendToEtcd && len(metadata.ValueFromIncomingContext(ctx, migrationpb.LocalReadKey)) == 0
+	return r == sendToEtcd && !rpcmeta.HasKey(ctx, migrationpb.LocalReadKey)
 }
 
 // isRefusedByMigration admits the subscription with which another member monitors its connection for forwarded calls.
@@ -232,7 +233,8 @@ func (s *service) serveStream(server any, stream grpc.ServerStream, info *grpc.S
 			return s.Etcd.ForwardStream(info.FullMethod, migratingStream{stream, stream.Context(), s, info.FullMethod})
 		}
 	}
-	isCurrentBackup := info.FullMethod == pb.Maintenance_Snapshot_FullMethodName && !status.IsAllowedWithoutQuorum(stream.Context())
+	isCurrentBackup := info.FullMethod == pb.Maintenance_Snapshot_FullMethodName &&
+		!rpcmeta.IsAllowedWithoutQuorum(stream.Context())
 	if !isCurrentBackup && !methodPolicies[info.FullMethod].onMigration.needsEtcd(stream.Context()) {
 		return s.routeStream(server, stream, info.FullMethod, handler)
 	}
@@ -278,7 +280,7 @@ func (s migratingStream) RecvMsg(message any) error {
 	}
 	if s.method == pb.KV_RangeStream_FullMethodName {
 		request := message.(*mem.BufferSlice)
-		*request = append(*request, defaultReadSuffix) // The revision follows the keys, too late for a repetition.
+		*request = append(*request, linearizableReadSuffix) // The revision follows the keys, too late for a repetition.
 	}
 	return s.service.confirmMigration(s.ctx)
 }

@@ -231,7 +231,7 @@ func TestAnotherMemberServesWhatThisOneCannotDuringMigration(t *testing.T) {
 			source, config := startServerWithLease(t, api.Config{}, 1), newUpstreamConfig()
 			peerAddress := startCopyOfEtcd(t, source, api.Config{}).listenForPeers(t)
 			config.ListEndpoints = func() []url.URL { return []url.URL{{Scheme: "http", Host: peerAddress}} }
-			standby, renewer := &upstream.Standby{Config: config}, upstream.NewMemberRenewer(config)
+			standby, renewer := &upstream.PeerForwarder{Config: config}, upstream.NewMemberRenewer(config)
 			t.Cleanup(standby.Close)
 			t.Cleanup(renewer.Close)
 			faulty := startCopyOfEtcd(t, source, api.Config{Forwarder: standby, FallbackRenewer: renewer})

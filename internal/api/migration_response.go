@@ -20,17 +20,17 @@ import (
 // maxHeaderEndOffset bounds the offset at which the header of an encoded response ends.
 const maxHeaderEndOffset = 64
 
-// maxSerializableAttemptCount is the number of outdated answers of etcd after which a read becomes a default read.
+// maxSerializableAttemptCount is the number of outdated answers of etcd after which a read becomes a linearizable read.
 const maxSerializableAttemptCount = 8
 
 var errNotCopied = grpcstatus.Error(codes.Unavailable, "revstore: request timed out, because etcd answered it during the cutover")
 
 // forwardToEtcdInOrder is forwardInOrder for etcd. Successive calls reach different members, so a serializable read with
-// an outdated answer is first repeated as it is: a member that is cut off would not answer a default read.
+// an outdated answer is first repeated as it is: a member that is cut off would not answer a linearizable read.
 func (s *service) forwardToEtcdInOrder(ctx context.Context, method string, request any) (any, error) {
 	_, needsRevision := classifyRead(request)
 	if needsRevision = needsRevision && s.IsReopened && !s.hasEtcdRevision.Load(); needsRevision {
-		request = copyAsDefaultRead(request)
+		request = copyAsLinearizableRead(request)
 	}
 	minRevision := s.forwardedRevision.Load() // It must follow the load of hasEtcdRevision.
 	for attemptCount := 1; ; attemptCount++ {
@@ -45,7 +45,7 @@ func (s *service) forwardToEtcdInOrder(ctx context.Context, method string, reque
 		}
 		encoded.Free()
 		if attemptCount == maxSerializableAttemptCount {
-			request = copyAsDefaultRead(request)
+			request = copyAsLinearizableRead(request)
 		}
 	}
 }

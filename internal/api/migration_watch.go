@@ -16,7 +16,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/kv"
-	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/watch"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -80,7 +80,7 @@ func (s *etcdWatchStream) RecvMsg(message any) (err error) {
 				s.recordStartRevision(request)
 				*message.(*mem.BufferSlice) = request
 				return err
-			case status.EndsAtHalfClose(s.ctx):
+			case rpcmeta.EndsAtHalfClose(s.ctx):
 				s.beginEnd(errForwardingEnded)
 			}
 		case <-s.ending.Done():
@@ -117,7 +117,7 @@ func (s *etcdWatchStream) recordStartRevision(encoded mem.BufferSlice) {
 	var request pb.WatchRequest
 	_ = proto.Unmarshal(encoded.Materialize(), &request) // etcd reports a malformed request.
 	if create := request.GetCreateRequest(); create != nil {
-		s.refusesProgress = s.refusesProgress || !watch.AcceptsFinalProgress(create, requiresLeader(s.ctx))
+		s.refusesProgress = s.refusesProgress || !watch.AcceptsFinalProgress(create, rpcmeta.RequiresLeader(s.ctx))
 		s.minResumeRevision = min(s.minResumeRevision, cmp.Or(kv.Revision(create.StartRevision), s.service.Backend.GetStore().GetRevision()))
 	}
 }

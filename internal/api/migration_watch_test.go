@@ -13,7 +13,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
-	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 func TestWatchThatIsForwardedToEtcdEndsWithProgress(t *testing.T) {
@@ -41,7 +41,7 @@ func TestWatchThatIsForwardedToEtcdEndsWithProgress(t *testing.T) {
 			member := startCopyOfEtcd(t, source, api.Config{})
 			_, err := member.backend.Execute(member.ctx, mvcc.EncodeClusterVersion(clusterversion.V3))
 			require.NoError(t, err)
-			stream := member.openWatchStream(status.RequestEndAtHalfClose(member.ctx), t)
+			stream := member.openWatchStream(rpcmeta.RequestEndAtHalfClose(member.ctx), t)
 			_, err = member.kv.Put(member.ctx, &pb.PutRequest{Key: []byte("unwatched")})
 			require.NoError(t, err)
 			applyStep(t, member, &migrationpb.Step{Phase: migrationpb.Phase_PHASE_FOLLOWING})

@@ -28,7 +28,7 @@ const (
 )
 
 // forwardInOrder is forwardUnary, except that the revisions of this server's reads never go back. A serializable read
-// that an upstream server answers from an older state than this server has shown is repeated as a default read.
+// that an upstream server answers from an older state than this server has shown is repeated as a linearizable read.
 func (s *service) forwardInOrder(ctx context.Context, method string, request any) (any, error) {
 	isRead, isSerializable := classifyRead(request)
 	minRevision := s.forwardedRevision.Load()
@@ -39,7 +39,7 @@ func (s *service) forwardInOrder(ctx context.Context, method string, request any
 	rangeRequest, _ := request.(*pb.RangeRequest)
 	if isSerializable && errors.Is(err, rpctypes.ErrGRPCFutureRev) &&
 		rangeRequest.GetRevision() <= max(minRevision, int64(s.Backend.GetStore().GetRevision())) {
-		return s.forwardInOrder(ctx, method, copyAsDefaultRead(request))
+		return s.forwardInOrder(ctx, method, copyAsLinearizableRead(request))
 	}
 	encoded, isEncoded := response.(mem.BufferSlice)
 	if err != nil || !isEncoded {
@@ -55,10 +55,10 @@ func (s *service) forwardInOrder(ctx context.Context, method string, request any
 	revision := decodeRevision(encoded)
 	if isSerializable && revision < minRevision {
 		encoded.Free()
-		return s.forwardInOrder(ctx, method, copyAsDefaultRead(request))
+		return s.forwardInOrder(ctx, method, copyAsLinearizableRead(request))
 	}
 	if revision < minRevision {
-		// A default read is older only if the cluster behind a proxy was replaced.
+		// A linearizable read is older only if the cluster behind a proxy was replaced.
 		s.forwardedRevision.CompareAndSwap(minRevision, revision)
 	}
 	s.recordForwardedRevision(revision)
@@ -112,8 +112,8 @@ func classifyRead(request any) (isRead, isSerializable bool) {
 	}
 }
 
-// copyAsDefaultRead takes a RangeRequest, or a TxnRequest that classifyRead reports as serializable.
-func copyAsDefaultRead(request any) any {
+// copyAsLinearizableRead takes a RangeRequest, or a TxnRequest that classifyRead reports as serializable.
+func copyAsLinearizableRead(request any) any {
 	copied := proto.Clone(request.(proto.Message))
 	rangeRequest, _ := copied.(*pb.RangeRequest)
 	if txn, isTxn := copied.(*pb.TxnRequest); isTxn {

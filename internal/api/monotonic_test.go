@@ -20,7 +20,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
-// staleForwarder answers serializable reads at serializableRevision, and default reads at upstreamRevision.
+// staleForwarder answers serializable reads at serializableRevision, and linearizable reads at upstreamRevision.
 type staleForwarder struct {
 	stubForwarder
 	serializableRevision atomic.Int64
@@ -65,14 +65,14 @@ func TestProxyDoesNotReportReturnedRevisionAsFuture(t *testing.T) {
 	_, err = proxy.kv.Range(proxy.ctx, request)
 	require.NoError(t, err)
 
-	// A default read would succeed, but would need a quorum.
+	// A linearizable read would succeed, but would need a quorum.
 	request.Revision = 60
 	proxy = startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: member})
 	_, err = proxy.kv.Range(proxy.ctx, request)
 	require.ErrorIs(t, err, rpctypes.ErrGRPCFutureRev)
 }
 
-// staleRelay stands for a member that is behind. It answers default reads unchanged.
+// staleRelay stands for a member that is behind. It answers linearizable reads unchanged.
 type staleRelay struct {
 	// serializableRevision, unless it is zero, is the revision of the state that serializable reads see.
 	serializableRevision atomic.Int64
@@ -183,7 +183,7 @@ func (f *writeForwarder) ForwardStream(method string, client grpc.ServerStream) 
 	return client.SendMsg(response)
 }
 
-func TestSerializableReadOfProxyIsNotOlderThanItsWritesAndDefaultReads(t *testing.T) {
+func TestSerializableReadOfProxyIsNotOlderThanItsWritesAndLinearizableReads(t *testing.T) {
 	key := []byte("a")
 	deletion := &pb.DeleteRangeRequest{Key: key, RangeEnd: []byte("b")}
 	txn := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: deletion}}}}

@@ -20,7 +20,7 @@ import (
 // linkedBackend sends its commands through link, as the backend of a proxy does, and reports only their errors.
 type linkedBackend struct {
 	*localBackend
-	link *upstream.Link
+	link *upstream.FailoverClient
 }
 
 func (b linkedBackend) Execute(ctx context.Context, command []byte) (mvcc.Result, error) {

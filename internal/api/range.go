@@ -11,6 +11,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -190,5 +191,5 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 type continuedRangeStream struct{ pb.KV_RangeStreamServer }
 
 func (s continuedRangeStream) Context() context.Context {
-	return status.MarkHistoryRead(s.KV_RangeStreamServer.Context())
+	return rpcmeta.MarkHistoryRead(s.KV_RangeStreamServer.Context())
 }

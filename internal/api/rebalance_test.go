@@ -34,7 +34,7 @@ func TestLinkReturnsToPreferredEndpointWithoutFailingCalls(t *testing.T) {
 	var preferredAddress atomic.Pointer[string]
 	var isPreferredUp atomic.Bool
 	linkRegistry := prometheus.NewRegistry()
-	link := upstream.NewLink(upstream.Config{
+	link := upstream.NewFailoverClient(upstream.Config{
 		ListEndpoints: func() []url.URL { return endpoints },
 		Dial: func(ctx context.Context, endpoint url.URL) (net.Conn, error) {
 			preferredAddress.CompareAndSwap(nil, &endpoint.Host)
@@ -43,7 +43,7 @@ func TestLinkReturnsToPreferredEndpointWithoutFailingCalls(t *testing.T) {
 			}
 			return new(net.Dialer).DialContext(ctx, "tcp", endpoint.Host)
 		},
-		Probation: 20 * time.Millisecond, Logger: slog.New(slog.DiscardHandler), Registerer: linkRegistry,
+		FailbackDelay: 20 * time.Millisecond, Logger: slog.New(slog.DiscardHandler), Registerer: linkRegistry,
 	})
 	var runner sync.WaitGroup
 	runner.Go(func() { _ = link.Run(t.Context()) })
@@ -98,7 +98,9 @@ func requireLinkLeavesServer(t *testing.T, injectFault func(*testServer)) {
 		server.backend.updateStatus(func(member *status.Status) { member.MemberID = memberID })
 		servers[memberID], endpoints = server, append(endpoints, url.URL{Scheme: "http", Host: server.client.Endpoints()[0]})
 	}
-	link := upstream.NewLink(upstream.Config{ListEndpoints: func() []url.URL { return endpoints }, Logger: slog.New(slog.DiscardHandler)})
+	link := upstream.NewFailoverClient(
+		upstream.Config{ListEndpoints: func() []url.URL { return endpoints }, Logger: slog.New(slog.DiscardHandler)},
+	)
 	var runner sync.WaitGroup
 	runner.Go(func() { _ = link.Run(t.Context()) })
 	t.Cleanup(runner.Wait)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -18,7 +19,7 @@ const refusalRetryInterval = 100 * time.Millisecond
 // convertRangeStreamError replaces Unavailable for clientv3, which retries Range on its other endpoints but never
 // RangeStream. After Unimplemented, kube-apiserver repeats the list with Range.
 func convertRangeStreamError(ctx context.Context, err error) error {
-	isClientV3 := len(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataClientAPIVersionKey)) > 0
+	isClientV3 := rpcmeta.HasKey(ctx, rpctypes.MetadataClientAPIVersionKey)
 	if !isClientV3 || !isRefusal(err) {
 		return err
 	}
@@ -27,7 +28,8 @@ func convertRangeStreamError(ctx context.Context, err error) error {
 
 // isRefusal reports that this server could neither serve nor forward a call, which has had no effect.
 func isRefusal(err error) bool {
-	return errors.Is(err, errNotServing) || errors.Is(err, errLinkNeeded) || errors.Is(err, status.ErrWriteNotSent) ||
+	return errors.Is(err, errNotServing) || errors.Is(err, errBandwidthLimited) ||
+		errors.Is(err, status.ErrWriteNotSent) ||
 		errors.Is(err, status.ErrReadStalled) || errors.Is(err, status.ErrRenewalWithoutLeader)
 }
 

@@ -11,12 +11,11 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 
 	"github.com/voskar-cloud/revstore/internal/auth"
-	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -121,7 +120,7 @@ func (r *renewal) getFailures() (failureCount int, firstError error) {
 
 // hasFallbackRenewer is false for a call that another member has forwarded.
 func (s *service) hasFallbackRenewer(ctx context.Context) bool {
-	return s.FallbackRenewer != nil && len(metadata.ValueFromIncomingContext(ctx, grpcserver.ForwardedKey)) == 0
+	return s.FallbackRenewer != nil && !rpcmeta.HasKey(ctx, rpcmeta.ForwardedKey)
 }
 
 // canRenewOnOtherMember exempts renewals from the need for a leader, which clientv3 states on every stream of them.
@@ -133,7 +132,7 @@ func (s *service) canRenewOnOtherMember(ctx context.Context, method string) bool
 // would forward the renewals forwards that call too.
 func (s *service) isRenewalHeartbeat(ctx context.Context) bool {
 	return (s.Proxy == nil || s.Backend.GetStatus().IsServing) && s.hasFallbackRenewer(ctx) &&
-		len(metadata.ValueFromIncomingContext(ctx, grpcserver.RenewalHeartbeatKey)) > 0
+		rpcmeta.HasKey(ctx, rpcmeta.RenewalHeartbeatKey)
 }
 
 // shouldRefuseRenewals reports that a new stream would be redirected. gRPC repeats a refused call on its next endpoint
@@ -162,7 +161,7 @@ func (s *service) serveRenewals(stream pb.Lease_LeaseKeepAliveServer) error {
 	}
 	if s.hasFallbackRenewer(call.ctx) {
 		call.maxAttemptCount++
-		call.isRepetition = s.Proxy != nil && len(metadata.ValueFromIncomingContext(call.ctx, grpcserver.RepeatedRenewalKey)) > 0
+		call.isRepetition = s.Proxy != nil && rpcmeta.HasKey(call.ctx, rpcmeta.RepeatedRenewalKey)
 	}
 	requests, receiveError := make(chan *pb.LeaseKeepAliveRequest), make(chan error, 1)
 	go func() { receiveError <- call.receiveRequests(requests) }()
@@ -289,7 +288,7 @@ func (c *renewalCall) checkLateRenewals() error {
 // shouldRedirectClient reports whether the pending renewals need another endpoint. A proxy whose Renewers have already
 // tried the members needs no timeout. Its client may select this endpoint again, and has time for few attempts.
 func (c *renewalCall) shouldRedirectClient() bool {
-	if !requiresLeader(c.ctx) && len(metadata.ValueFromIncomingContext(c.ctx, grpcserver.GatewayClientKey)) > 0 {
+	if !rpcmeta.RequiresLeader(c.ctx) && rpcmeta.HasKey(c.ctx, rpcmeta.GatewayClientKey) {
 		return false // As in etcd, a JSON client's renewal waits for a leader.
 	}
 	oldest := c.pending[0]

@@ -13,7 +13,7 @@ import (
 )
 
 // A relay sends the renewals of all its clients on one stream, so it adds fields to etcd's messages: the values of
-// grpcserver.CallerKey to a request, and to a response the status that denies only that renewal.
+// rpcmeta.CallerKey to a request, and to a response the status that denies only that renewal.
 const (
 	renewalCallerField       = 1000
 	renewalErrorCodeField    = 1000

@@ -22,7 +22,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/api"
-	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
@@ -227,7 +227,7 @@ func TestMemberWithoutLeaderWaitsForFallbackThatIsStillConnecting(t *testing.T) 
 
 func startForwardingMember(t *testing.T) *testServer {
 	config := newUpstreamConfig(startServerWithLease(t, api.Config{}, 2))
-	standby, renewer := &upstream.Standby{Config: config}, upstream.NewMemberRenewer(config)
+	standby, renewer := &upstream.PeerForwarder{Config: config}, upstream.NewMemberRenewer(config)
 	t.Cleanup(standby.Close)
 	t.Cleanup(renewer.Close)
 	return startServerWithLease(t, api.Config{Forwarder: standby, FallbackRenewer: renewer}, 1)
@@ -266,7 +266,7 @@ func TestSecondProxyRenewsThroughMemberThatForwards(t *testing.T) {
 func TestNewProxyRenewsThroughMemberThatForwards(t *testing.T) {
 	member := startForwardingMember(t)
 	member.setServing(false)
-	link := upstream.NewLink(newUpstreamConfig(member))
+	link := upstream.NewFailoverClient(newUpstreamConfig(member))
 	go func() { _ = link.Run(t.Context()) }()
 	require.Eventually(t, func() bool { return link.GetConnectError() != nil || link.GetStatus().IsServing }, testTimeout, time.Millisecond)
 	if !link.GetStatus().IsServing {
@@ -304,7 +304,7 @@ func TestProxySendsRepeatedRenewalOnItsLinkIfItsFallbackCannotConnect(t *testing
 	link := startLinkToAny(t, startServerWithLease(t, api.Config{}, 1))
 	fallback := &silentRenewer{isDisconnected: true}
 	proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: link, Renewer: link.NewRenewer(), FallbackRenewer: fallback})
-	proxy.ctx = metadata.AppendToOutgoingContext(proxy.ctx, grpcserver.RepeatedRenewalKey, "true")
+	proxy.ctx = metadata.AppendToOutgoingContext(proxy.ctx, rpcmeta.RepeatedRenewalKey, "true")
 	require.Eventually(t, func() bool { return renewOnNewStream(proxy) == nil }, testTimeout, observationPeriod)
 }
 
@@ -345,7 +345,7 @@ func TestFallbackLeavesSessionWhoseMemberLosesItsLeader(t *testing.T) {
 		hasLeft.CompareAndSwap(false, attribute.String() == "cause=it has lost its leader")
 		return attribute
 	}}))
-	fallback := upstream.NewLink(config).NewFallbackRenewer()
+	fallback := upstream.NewFailoverClient(config).NewFallbackRenewer()
 	t.Cleanup(fallback.Close)
 	require.Eventually(t, fallback.ProbeLeader, testTimeout, time.Millisecond)
 	member.removeLeader()
@@ -394,6 +394,6 @@ func TestRepeatedRenewalDoesNotWaitForConnectingFallback(t *testing.T) {
 	t.Skip("expected failure: a repeated renewal waits for the proxy's second connection, although the first one works")
 	link := startLinkToAny(t, startServerWithLease(t, api.Config{}, 1))
 	proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: link, Renewer: link.NewRenewer(), FallbackRenewer: &silentRenewer{}})
-	proxy.ctx = metadata.AppendToOutgoingContext(proxy.ctx, grpcserver.RepeatedRenewalKey, "true")
+	proxy.ctx = metadata.AppendToOutgoingContext(proxy.ctx, rpcmeta.RepeatedRenewalKey, "true")
 	require.NoError(t, renewOnNewStream(proxy))
 }

@@ -34,8 +34,8 @@ func newUpstreamConfig(servers ...*testServer) upstream.Config {
 }
 
 // startLinkToAny returns a link that has a session with one of servers.
-func startLinkToAny(t *testing.T, servers ...*testServer) *upstream.Link {
-	link := upstream.NewLink(newUpstreamConfig(servers...))
+func startLinkToAny(t *testing.T, servers ...*testServer) *upstream.FailoverClient {
+	link := upstream.NewFailoverClient(newUpstreamConfig(servers...))
 	go func() { _ = link.Run(t.Context()) }()
 	_, err := link.WaitForSession(servers[0].ctx)
 	require.NoError(t, err)
@@ -89,7 +89,7 @@ func TestAnotherMemberRenewsWhatThisOneCannot(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := newUpstreamConfig(startServerWithLease(t, api.Config{}, 2))
-			standby, renewer := &upstream.Standby{Config: config}, upstream.NewMemberRenewer(config)
+			standby, renewer := &upstream.PeerForwarder{Config: config}, upstream.NewMemberRenewer(config)
 			t.Cleanup(standby.Close)
 			t.Cleanup(renewer.Close)
 			faulty := startServerWithLease(t, api.Config{Forwarder: standby, FallbackRenewer: renewer}, 1)
@@ -123,12 +123,12 @@ func TestMemberWithoutLeaderEndsStreamWithUnansweredRenewal(t *testing.T) {
 	require.ErrorContains(t, err, "reaches no leader")
 }
 
-func startRenewingProxy(t *testing.T, members ...*testServer) (*testServer, *upstream.Link) {
+func startRenewingProxy(t *testing.T, members ...*testServer) (*testServer, *upstream.FailoverClient) {
 	link := startLinkToAny(t, members...)
 	return startProxyOnLink(t, link), link
 }
 
-func startProxyOnLink(t *testing.T, link *upstream.Link) *testServer {
+func startProxyOnLink(t *testing.T, link *upstream.FailoverClient) *testServer {
 	fallback := link.NewFallbackRenewer()
 	t.Cleanup(fallback.Close)
 	return startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: link, Renewer: link.NewRenewer(), FallbackRenewer: fallback})

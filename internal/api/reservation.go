@@ -46,7 +46,7 @@ type readLimiter struct {
 	maxWaitingResultBytes int
 	// readAheadSlots bound the chunks that all range streams have read ahead.
 	readAheadSlots *semaphore.Weighted
-	// gatewayCalls maps each value of gatewayCallKey that is in use to its *gatewayCall.
+	// gatewayCalls maps each value of rpcmeta.GatewayCallKey that is in use to its *gatewayCall.
 	gatewayCalls sync.Map
 }
 

@@ -23,6 +23,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -88,7 +89,7 @@ func TestMemberThatIsCatchingUpAnswersOnlyDiagnostics(t *testing.T) {
 	require.NoError(t, err)
 	_, err = stream.Recv()
 	require.Equal(t, codes.Unavailable, grpcstatus.Code(err))
-	_, err = s.client.SnapshotWithVersion(status.AllowWithoutQuorum(s.ctx))
+	_, err = s.client.SnapshotWithVersion(rpcmeta.AllowWithoutQuorum(s.ctx))
 	require.NoError(t, err)
 }
 

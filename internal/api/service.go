@@ -27,7 +27,7 @@ type service struct {
 	forwardedStreamCount atomic.Int64
 	// forwardedRevision is the highest revision that a forwarded read or write, or a read from a proxy's store, has returned.
 	forwardedRevision atomic.Int64
-	// hasEtcdRevision is set once a default read of etcd has raised forwardedRevision for Config.IsReopened.
+	// hasEtcdRevision is set once a linearizable read of etcd has raised forwardedRevision for Config.IsReopened.
 	hasEtcdRevision atomic.Bool
 	// unansweredRenewalCount covers all LeaseKeepAlive streams.
 	unansweredRenewalCount atomic.Int64

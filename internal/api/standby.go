@@ -31,8 +31,12 @@ const (
 const maxForwardedCallCount = 512
 
 var (
-	errServingAgain = grpcstatus.Error(codes.Unavailable, "revstore: member has caught up and no longer forwards this stream")
-	errLinkNeeded   = grpcstatus.Error(codes.Unavailable, "revstore: member needs its network link to catch up, and forwards no watch or list")
+	errServingAgain = grpcstatus.Error(
+		codes.Unavailable, "revstore: member has caught up and no longer forwards this stream",
+	)
+	errBandwidthLimited = grpcstatus.Error(
+		codes.Unavailable, "revstore: member needs its network link to catch up, and forwards no watch or list",
+	)
 )
 
 // isForwardable reports whether another member should answer a call that has failed on this one with err.
@@ -58,8 +62,8 @@ func keepRefusal(refusal, err error) error {
 
 func (i *interceptor) forwardRefusedUnary(ctx context.Context, method string, request any, refusal error) (any, error) {
 	rangeRequest, _ := request.(*pb.RangeRequest)
-	if len(rangeRequest.GetRangeEnd()) > 0 && !rangeRequest.CountOnly && i.Backend.GetStatus().NeedsLink {
-		return nil, errLinkNeeded
+	if len(rangeRequest.GetRangeEnd()) > 0 && !rangeRequest.CountOnly && i.Backend.GetStatus().IsBandwidthLimited {
+		return nil, errBandwidthLimited
 	}
 	// "etcdctl endpoint health" lists the alarms, and must not pass on a member that lacks its data.
 	alarmRequest, isAlarm := request.(*pb.AlarmRequest)
@@ -91,8 +95,8 @@ func (i *interceptor) forwardRefusedStream(stream grpc.ServerStream, info *grpc.
 	defer i.forwardedStreamCount.Add(-1)
 	streamCount := int(i.forwardedStreamCount.Add(1))
 	isWatch := methodPolicies[info.FullMethod].isWatch
-	if isWatch && i.Backend.GetStatus().NeedsLink {
-		return errLinkNeeded
+	if isWatch && i.Backend.GetStatus().IsBandwidthLimited {
+		return errBandwidthLimited
 	}
 	if isWatch && streamCount > unconditionalStreamCount && i.excessWatchCount.Add(1)%attemptsPerForwardedWatch != 0 {
 		return status.ErrWriteNotSent
@@ -128,8 +132,8 @@ func (i *interceptor) forwardRefusedStream(stream grpc.ServerStream, info *grpc.
 			return errServingAgain
 		case member.IsHashUnconfirmed:
 			return errNotServing
-		case isWatch && member.NeedsLink:
-			return errLinkNeeded
+		case isWatch && member.IsBandwidthLimited:
+			return errBandwidthLimited
 		case grpcserver.GetStream(stream.Context()).MustMove():
 			return errMemberSlow
 		}
@@ -138,8 +142,8 @@ func (i *interceptor) forwardRefusedStream(stream grpc.ServerStream, info *grpc.
 }
 
 func (s *service) forwardRefusedRangeStream(stream pb.KV_RangeStreamServer) error {
-	if s.Backend.GetStatus().NeedsLink {
-		return errLinkNeeded
+	if s.Backend.GetStatus().IsBandwidthLimited {
+		return errBandwidthLimited
 	}
 	request := &pb.RangeRequest{}
 	err := stream.RecvMsg(request)

@@ -30,8 +30,8 @@ import (
 const forwardingBudget, maxForwardedStreamCount = 4 * membudget.MinBudget, 32
 
 // startForwardingServer returns a member that is catching up, and forwards to address.
-func startForwardingServer(t *testing.T, address string) (*testServer, *upstream.Standby) {
-	standby := &upstream.Standby{Config: upstream.Config{
+func startForwardingServer(t *testing.T, address string) (*testServer, *upstream.PeerForwarder) {
+	standby := &upstream.PeerForwarder{Config: upstream.Config{
 		ListEndpoints: func() []url.URL { return []url.URL{{Scheme: "http", Host: address}} }, Logger: slog.New(slog.DiscardHandler),
 	}}
 	t.Cleanup(standby.Close)
@@ -160,7 +160,7 @@ func TestMemberThatNeedsItsLinkForwardsNoWatchOrList(t *testing.T) {
 		require.Equal(t, codes.Unavailable, grpcstatus.Code(err))
 		require.ErrorContains(t, err, "needs its network link")
 	}
-	forwarding.backend.updateStatus(func(member *status.Status) { member.NeedsLink = true })
+	forwarding.backend.updateStatus(func(member *status.Status) { member.IsBandwidthLimited = true })
 	requireRefusal(openWatch.Recv())
 	newWatch, err := pb.NewWatchClient(forwarding.connection).Watch(forwarding.ctx)
 	require.NoError(t, err)
@@ -174,11 +174,11 @@ func TestMemberThatNeedsItsLinkForwardsNoWatchOrList(t *testing.T) {
 	_, err = forwarding.kv.Range(forwarding.ctx, &pb.RangeRequest{Key: []byte("a")})
 	require.NoError(t, err)
 
-	forwarding.backend.updateStatus(func(member *status.Status) { member.NeedsLink = false })
+	forwarding.backend.updateStatus(func(member *status.Status) { member.IsBandwidthLimited = false })
 	forwarding.openWatchStream(forwarding.ctx, t)
 }
 
-// stalledBackend refuses default reads, like a member whose disk is full.
+// stalledBackend refuses linearizable reads, like a member whose disk is full.
 type stalledBackend struct{ *localBackend }
 
 func (stalledBackend) WaitForReadIndex(context.Context) error { return status.ErrReadStalled }

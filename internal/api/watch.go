@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -21,7 +20,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
-	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/watch"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -53,9 +52,9 @@ type watchProtocol struct {
 func (s *watchServer) Watch(stream pb.Watch_WatchServer) error {
 	ctx, store := stream.Context(), s.config.Backend.GetStore()
 	options := watch.StreamOptions{
-		FragmentBytes: s.config.MaxRequestBytes + fragmentMarginBytes, RequiresLeader: requiresLeader(ctx),
+		FragmentBytes: s.config.MaxRequestBytes + fragmentMarginBytes, RequiresLeader: rpcmeta.RequiresLeader(ctx),
 	}
-	if !status.ReadsHistory(ctx) {
+	if !rpcmeta.ReadsHistory(ctx) {
 		options.GetOldestVisibleRevision = store.GetOldestVisibleRevision
 		options.GetCompactRevision = store.GetCompactRevision
 	}
@@ -68,12 +67,15 @@ func (s *watchServer) Watch(stream pb.Watch_WatchServer) error {
 
 // WatchBatches implements that method of historypb.HistoryServer.
 func (s *watchServer) WatchBatches(stream historypb.History_WatchBatchesServer) error {
-	if len(metadata.ValueFromIncomingContext(stream.Context(), wire.AcceptsZstdKey)) == 0 {
-		return grpcstatus.Errorf(codes.FailedPrecondition, "WatchBatches sends Zstandard blocks: set the metadata %s", wire.AcceptsZstdKey)
+	if !rpcmeta.HasKey(stream.Context(), rpcmeta.AcceptsZstdKey) {
+		return grpcstatus.Errorf(
+			codes.FailedPrecondition, "WatchBatches sends Zstandard blocks: set the metadata %s",
+			rpcmeta.AcceptsZstdKey,
+		)
 	}
 	return s.serveStream(stream, watchProtocol{
 		options:    watch.StreamOptions{UsesBlocks: true},
-		acceptsLZ4: len(metadata.ValueFromIncomingContext(stream.Context(), wire.AcceptsLZ4Key)) > 0,
+		acceptsLZ4: rpcmeta.HasKey(stream.Context(), rpcmeta.AcceptsLZ4Key),
 		receiveRequest: func() (*pb.WatchRequest, error) {
 			envelope, err := stream.Recv()
 			if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
@@ -40,8 +41,8 @@ func TestBlockFormatFollowsTheClientAndItsLink(t *testing.T) {
 			return wire.BlockFormat(response.Blocks[0][0])
 		}
 	}
-	require.Equal(t, wire.ZstdBlocks, openWatch("a", wire.AcceptsZstdKey, "true")(nil))
-	receiveFormat := openWatch("b", wire.AcceptsZstdKey, "true", wire.AcceptsLZ4Key, "true")
+	require.Equal(t, wire.ZstdBlocks, openWatch("a", rpcmeta.AcceptsZstdKey, "true")(nil))
+	receiveFormat := openWatch("b", rpcmeta.AcceptsZstdKey, "true", rpcmeta.AcceptsLZ4Key, "true")
 	require.Equal(t, wire.LZ4Blocks, receiveFormat(nil))
 
 	incompressibleValue := make([]byte, len(slowLinkValue)/2)

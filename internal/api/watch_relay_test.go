@@ -105,11 +105,23 @@ func TestForwardedWatchAvoidsSilentEtcdMembers(t *testing.T) {
 }
 
 func TestForwardedIdleWatcherReceivesProgressBeforeItsStreamEnds(t *testing.T) {
-	for name, endStream := range map[string]func(forwarding, serving *testServer, standby *upstream.Standby){
-		"forwarder has caught up": func(forwarding, _ *testServer, _ *upstream.Standby) { forwarding.setServing(true) },
-		"forwarder stops":         func(forwarding, _ *testServer, _ *upstream.Standby) { forwarding.Shutdown(forwarding.ctx) },
-		"server stops":            func(_, serving *testServer, _ *upstream.Standby) { serving.Shutdown(serving.ctx) },
-		"session ends":            func(_, _ *testServer, standby *upstream.Standby) { standby.Close() },
+	for name, endStream := range map[string]func(forwarding, serving *testServer, standby *upstream.PeerForwarder){
+		"forwarder has caught up": func(
+			forwarding, _ *testServer, _ *upstream.PeerForwarder,
+		) {
+			forwarding.setServing(true)
+		},
+		"forwarder stops": func(
+			forwarding, _ *testServer, _ *upstream.PeerForwarder,
+		) {
+			forwarding.Shutdown(forwarding.ctx)
+		},
+		"server stops": func(
+			_, serving *testServer, _ *upstream.PeerForwarder,
+		) {
+			serving.Shutdown(serving.ctx)
+		},
+		"session ends": func(_, _ *testServer, standby *upstream.PeerForwarder) { standby.Close() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			serving := startTestServer(t, api.Config{})

@@ -6,7 +6,7 @@ import (
 	"io"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
-	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 // watchRequest is a request on a stream of Watch, WatchBatches or Subscribe.
@@ -22,7 +22,7 @@ type watchRequest[Request any] struct {
 }
 
 // receiveWatchRequests passes on the results of receiveRequest, each once proxy, which may be nil, is ready for it. It
-// ends at the client's half-close, which it passes on only with status.EndsAtHalfClose, and cancels ctx on an error.
+// ends at the client's half-close, which it passes on only with rpcmeta.EndsAtHalfClose, and cancels ctx on an error.
 func receiveWatchRequests[Request any](
 	ctx context.Context, cancel context.CancelCauseFunc, proxy Proxy, receiveRequest func() (watchRequest[Request], error),
 ) <-chan watchRequest[Request] {
@@ -37,7 +37,7 @@ func receiveWatchRequests[Request any](
 			if err != nil {
 				if !errors.Is(err, io.EOF) {
 					cancel(err)
-				} else if status.EndsAtHalfClose(ctx) {
+				} else if rpcmeta.EndsAtHalfClose(ctx) {
 					select {
 					case requests <- watchRequest[Request]{endsStream: true}:
 					case <-ctx.Done():

@@ -16,7 +16,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/api"
-	"github.com/voskar-cloud/revstore/internal/wire"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 func TestLargeRevisionArrivesInOneResponse(t *testing.T) {
@@ -55,7 +55,7 @@ func TestWatchBatchesRefusesAClientThatDoesNotAcceptZstandard(t *testing.T) {
 	require.NoError(t, err)
 	_, err = stream.Recv()
 	require.ErrorContains(t, err, "FailedPrecondition")
-	require.ErrorContains(t, err, wire.AcceptsZstdKey)
+	require.ErrorContains(t, err, rpcmeta.AcceptsZstdKey)
 }
 
 func TestIdleWatcherReceivesProgressBeforeMemberEndsItsStream(t *testing.T) {

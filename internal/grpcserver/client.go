@@ -11,22 +11,8 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
-
-// ForwardedKey is the metadata of a call that another member has forwarded. Its value identifies that member's client.
-const ForwardedKey = "revstore-forwarded"
-
-// GatewayClientKey is the metadata that identifies the HTTP connection of a call on a Socket with IsFromGateway.
-const GatewayClientKey = "revstore-gateway-client"
-
-// RenewalHeartbeatKey is the metadata of a Delta.Subscribe call that only monitors a connection for lease renewals.
-const RenewalHeartbeatKey = "revstore-renewal-heartbeat"
-
-// RepeatedRenewalKey is the metadata of a stream on which a proxy sends the second copies of renewals.
-const RepeatedRenewalKey = "revstore-repeated-renewals"
-
-// SharedConnectionKey is the metadata of a call whose connection also carries the calls of other clients, as a proxy's does.
-const SharedConnectionKey = "revstore-shared-connection"
 
 // client is the owner of quotas: a connection, or one client of the gateway or of a member that forwards calls. The
 // connection's mutex guards it.
@@ -89,9 +75,9 @@ func (c *connection) newClient(forwardedID string) *client {
 // acquireClient counts a new call with fields. Only a member or the gateway may name the client: others would multiply
 // their quotas.
 func (c *connection) acquireClient(fields []hpack.HeaderField) *client {
-	owner, index, key := c.directClient, -1, ForwardedKey
+	owner, index, key := c.directClient, -1, rpcmeta.ForwardedKey
 	if c.socket.IsFromGateway {
-		key = GatewayClientKey
+		key = rpcmeta.GatewayClientKey
 	}
 	if c.socket.IsFromMember || c.socket.IsFromGateway {
 		index = slices.IndexFunc(fields, func(field hpack.HeaderField) bool { return field.Name == key && field.Value != "" })
@@ -127,7 +113,7 @@ func (s *Stream) Value(key any) any { return s.client.ctx.Value(key) }
 func (s *Stream) DisconnectClient() {
 	c := s.connection
 	isDirect := s.client == c.directClient
-	if isDirect && !s.HasMetadata(SharedConnectionKey) {
+	if isDirect && !s.HasMetadata(rpcmeta.SharedConnectionKey) {
 		c.closeConnection()
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 // runWithForwarder passes test the streams that have a handler.
@@ -35,7 +36,7 @@ func TestOnlyAMembersForwardedClientsHaveTheirOwnQuotas(t *testing.T) {
 		runWithForwarder(t, isFromMember, func(t *testing.T, client *frameClient, streams <-chan *Stream) {
 			for _, forwardedID := range []string{"1", "2"} {
 				for range limitCount {
-					client.startCall(streamMethod, ForwardedKey, forwardedID)
+					client.startCall(streamMethod, rpcmeta.ForwardedKey, forwardedID)
 				}
 			}
 			synctest.Wait()
@@ -47,7 +48,7 @@ func TestOnlyAMembersForwardedClientsHaveTheirOwnQuotas(t *testing.T) {
 func TestDisconnectingAForwardedClientKeepsTheOthers(t *testing.T) {
 	runWithForwarder(t, true, func(t *testing.T, client *frameClient, streams <-chan *Stream) {
 		startStream := func(forwardedID string) *Stream {
-			client.startCall(streamMethod, ForwardedKey, forwardedID)
+			client.startCall(streamMethod, rpcmeta.ForwardedKey, forwardedID)
 			return <-streams
 		}
 		stalled, sameClient, otherClient := startStream("1"), startStream("1"), startStream("2")
@@ -87,7 +88,7 @@ func TestMessageStaysChargedUntilItsHandlerReceivesAgain(t *testing.T) {
 func TestDisconnectingACallOfASharedConnectionKeepsTheOthers(t *testing.T) {
 	runWithForwarder(t, false, func(t *testing.T, client *frameClient, streams <-chan *Stream) {
 		startStream := func() *Stream {
-			client.startCall(streamMethod, SharedConnectionKey, "true")
+			client.startCall(streamMethod, rpcmeta.SharedConnectionKey, "true")
 			return <-streams
 		}
 		stalled, other := startStream(), startStream()

@@ -8,17 +8,16 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/internal/auth"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
-// CallerKey is the metadata to which each relay of a call appends the encoded auth.Credentials of its own client.
-const CallerKey = "revstore-caller"
-
-// LinkKey is the metadata of every call of an upstream.Link. Its value is ProxyLink or ClientLink.
-const (
-	LinkKey    = "revstore-link"
-	ProxyLink  = "proxy"
-	ClientLink = "client"
-)
+// GetCertificateSubject returns "" unless state, which may be nil, has a verified client certificate.
+func GetCertificateSubject(state *tls.ConnectionState) string {
+	if state == nil || len(state.VerifiedChains) == 0 {
+		return ""
+	}
+	return state.VerifiedChains[0][0].Subject.String()
+}
 
 // GetCertificateName returns "" unless state, which may be nil, has a verified client certificate.
 func GetCertificateName(state *tls.ConnectionState) string {
@@ -39,7 +38,7 @@ func (s *Stream) AppendCredentials(chain []auth.Credentials) []auth.Credentials 
 	var token, authorization string
 	for _, field := range s.metadata {
 		switch field.Name {
-		case CallerKey:
+		case rpcmeta.CallerKey:
 			chain = append(chain, auth.DecodeCredentials(field.Value))
 		case rpctypes.TokenFieldNameGRPC:
 			token = field.Value
@@ -70,7 +69,8 @@ func (s *Stream) IsFromProxy() bool {
 		return false
 	}
 	for _, field := range s.metadata {
-		if field.Name == LinkKey && field.Value == ProxyLink || field.Name == SharedConnectionKey {
+		if field.Name == rpcmeta.LinkKey && field.Value == rpcmeta.ProxyLink ||
+			field.Name == rpcmeta.SharedConnectionKey {
 			return true
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"hash/maphash"
 	"slices"
 	"time"
+
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 const (
@@ -56,7 +58,7 @@ func (s *Stream) findTrial() *endpointTrial {
 		c.trial = nil
 		return nil
 	}
-	if c.socket.IsFromMember || c.socket.IsFromGateway || s.HasMetadata(SharedConnectionKey) ||
+	if c.socket.IsFromMember || c.socket.IsFromGateway || s.HasMetadata(rpcmeta.SharedConnectionKey) ||
 		!s.HasMetadata(c.server.config.Shed.ClientKey) {
 		return nil
 	}

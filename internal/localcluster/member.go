@@ -6,7 +6,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 // Member is one member of a Cluster. Its exported fields are constant. It is ready only as a voter.
@@ -32,5 +32,5 @@ func (m *Member) GetStatus(ctx context.Context) (*clientv3.StatusResponse, error
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	return client.Status(status.AllowWithoutQuorum(ctx), m.ClientURL)
+	return client.Status(rpcmeta.AllowWithoutQuorum(ctx), m.ClientURL)
 }

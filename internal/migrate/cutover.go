@@ -26,12 +26,12 @@ func (s *session) cutOver(ctx context.Context) error {
 		return err
 	}
 	startTime := time.Now()
-	err = runStages(ctx, s.stopForwardedWrites, s.raiseFence, s.waitForEtcdRevision)
+	err = runStages(ctx, s.stopForwardedWrites, s.raiseCutoverFence, s.waitForEtcdRevision)
 	if err == nil {
 		fencedRevision := s.getState().Revision
 		// The fence does not stop changes of users and roles.
 		err = runStages(ctx, s.copyLeases, s.copyAccess, func(ctx context.Context) error {
-			return s.verifyFence(ctx, fencedRevision)
+			return s.verifyCutoverFence(ctx, fencedRevision)
 		})
 	}
 	if err == nil {

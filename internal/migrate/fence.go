@@ -20,8 +20,8 @@ func (s *session) stopForwardedWrites(ctx context.Context) error {
 	return s.applyStep(ctx, &migrationpb.Step{Phase: migrationpb.Phase_PHASE_FENCING})
 }
 
-// raiseFence makes etcd reject every later change of keys and leases, expiry included, also after a restart.
-func (s *session) raiseFence(ctx context.Context) error {
+// raiseCutoverFence makes etcd reject every later change of keys and leases, expiry included, also after a restart.
+func (s *session) raiseCutoverFence(ctx context.Context) error {
 	_, err := s.sendAlarmRequest(ctx, pb.AlarmRequest_ACTIVATE, migrationpb.EncodeFenceID(s.storeClusterID, s.getState().Epoch))
 	if err == nil {
 		// Of two clusters that fence the same etcd, at least the later one finds the other's alarm.
@@ -57,8 +57,8 @@ func (s *session) sendAlarmRequest(ctx context.Context, action pb.AlarmRequest_A
 	return pb.NewMaintenanceClient(s.etcd).Alarm(ctx, &pb.AlarmRequest{Action: action, MemberID: memberID, Alarm: pb.AlarmType_CORRUPT})
 }
 
-// probeFence returns errUnfenced unless etcd rejects a write. The list of alarms does not show that on etcd 3.5.
-func (s *session) probeFence(ctx context.Context) error {
+// probeCutoverFence returns errUnfenced unless etcd rejects a write. The list of alarms does not show that on etcd 3.5.
+func (s *session) probeCutoverFence(ctx context.Context) error {
 	// Without comparisons, the failure branch never runs. It only makes the transaction pass through etcd's log.
 	_, err := pb.NewKVClient(s.etcd).Txn(ctx, &pb.TxnRequest{Failure: []*pb.RequestOp{
 		{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte{0}}}},
@@ -73,11 +73,11 @@ func (s *session) probeFence(ctx context.Context) error {
 	}
 }
 
-// verifyFence fails unless etcd rejects writes and is still at fencedRevision.
-func (s *session) verifyFence(ctx context.Context, fencedRevision int64) error {
+// verifyCutoverFence fails unless etcd rejects writes and is still at fencedRevision.
+func (s *session) verifyCutoverFence(ctx context.Context, fencedRevision int64) error {
 	header, err := s.etcd.readHeader(ctx)
 	if err == nil {
-		err = s.probeFence(ctx)
+		err = s.probeCutoverFence(ctx)
 	}
 	if err == nil && header.Revision != fencedRevision {
 		err = fmt.Errorf("%w (revision is %d, expected %d)", errUnfenced, header.Revision, fencedRevision)
@@ -106,7 +106,7 @@ func (s *session) verifyCompletion(ctx context.Context, hasQuorum bool) error {
 	case !hasQuorum:
 		return nil
 	}
-	err = s.probeFence(ctx)
+	err = s.probeCutoverFence(ctx)
 	if errors.Is(err, errUnfenced) {
 		return fmt.Errorf("the new cluster serves its clients, but %w; stop etcd now", err)
 	}

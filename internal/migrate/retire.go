@@ -39,7 +39,7 @@ func (s *session) checkNotRetired(ctx context.Context) error {
 }
 
 // retireEtcd permanently ends the quorum of an etcd that the store has replaced. No alarm stops a leader of etcd from
-// confirming renewals and answering default reads.
+// confirming renewals and answering linearizable reads.
 func (s *session) retireEtcd(ctx context.Context) error {
 	s.etcd = s.selectRemainingMember(ctx)
 	members, err := pb.NewClusterClient(s.etcd).MemberList(ctx, &pb.MemberListRequest{})

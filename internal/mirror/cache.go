@@ -22,7 +22,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/watch"
 )
 
-// Source reads from the upstream server. See upstream.Link.
+// Source reads from the upstream server. See upstream.FailoverClient.
 type Source interface {
 	ReadEvents(ctx context.Context, request *deltapb.ReadEventsRequest) (*deltapb.ReadEventsResponse, error)
 	ScanRange(ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error) (*pb.RangeResponse, error)

@@ -24,7 +24,7 @@ import (
 const forwardingPrefix = "RF1"
 
 // newStandby forwards to the peer URLs of the other members, because a member has no client certificate.
-func (n *node) newStandby(current *instance, identity *bootstrap.Identity) *upstream.Standby {
+func (n *node) newStandby(current *instance, identity *bootstrap.Identity) *upstream.PeerForwarder {
 	listEndpoints := func() []url.URL {
 		var peerURLs []string
 		for _, member := range current.ListMembers() {
@@ -38,7 +38,7 @@ func (n *node) newStandby(current *instance, identity *bootstrap.Identity) *upst
 		_ = endpoints.Set(strings.Join(peerURLs, ",")) // They were validated when their members were added.
 		return endpoints
 	}
-	return &upstream.Standby{Config: upstream.Config{
+	return &upstream.PeerForwarder{Config: upstream.Config{
 		ListEndpoints: listEndpoints, Dial: n.dialForwardingConnection, ClusterID: identity.Cluster.ID,
 		Logger: n.logger.With(slog.String("purpose", "forwarding calls")),
 	}}
@@ -48,16 +48,16 @@ func (n *node) newStandby(current *instance, identity *bootstrap.Identity) *upst
 // has returned, so a later one cannot tell whether a forwarded serializable read has gone backwards.
 func (n *node) wrapForwarder(forwarder api.Forwarder) api.Forwarder {
 	if n.hasOpenedInstance {
-		return defaultReadForwarder{forwarder}
+		return linearizableReadForwarder{forwarder}
 	}
 	n.hasOpenedInstance = true
 	return forwarder
 }
 
-// defaultReadForwarder forwards serializable reads as default reads.
-type defaultReadForwarder struct{ api.Forwarder }
+// linearizableReadForwarder forwards serializable reads as linearizable reads.
+type linearizableReadForwarder struct{ api.Forwarder }
 
-func (f defaultReadForwarder) ForwardUnary(
+func (f linearizableReadForwarder) ForwardUnary(
 	ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int,
 ) (mem.BufferSlice, error) {
 	if findFirstRange(request).GetSerializable() {
@@ -67,7 +67,9 @@ func (f defaultReadForwarder) ForwardUnary(
 	return f.Forwarder.ForwardUnary(ctx, method, request, isIdempotent, maxResponseBytes)
 }
 
-func (f defaultReadForwarder) ForwardRangeStream(request *pb.RangeRequest, order status.ReadOrder, client pb.KV_RangeStreamServer) error {
+func (f linearizableReadForwarder) ForwardRangeStream(
+	request *pb.RangeRequest, order status.ReadOrder, client pb.KV_RangeStreamServer,
+) error {
 	request = proto.CloneOf(request)
 	request.Serializable = false
 	return f.Forwarder.ForwardRangeStream(request, order, client)

@@ -46,7 +46,7 @@ type instance struct {
 	*replica.Replica
 	transport *transport.Transport
 	etcd      *upstream.Etcd
-	standby   *upstream.Standby
+	standby   *upstream.PeerForwarder
 	renewer   *upstream.Renewer
 	snapshots *snapshot.Handler
 	server    *api.Server

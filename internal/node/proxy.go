@@ -73,7 +73,8 @@ func (n *node) runProxyInstance(ctx context.Context, config ProxyConfig, upstrea
 	}
 	backend, err := proxy.Open(upstream.Config{
 		ListEndpoints: func() []url.URL { return config.Endpoints }, GetTLSConfig: upstreamTLS.getConfig, Login: login,
-		Probation: upstream.DefaultProbation, MaxUnsentBytes: memory.GetBytes(membudget.PendingWrites), Logger: n.logger, Registerer: registry,
+		FailbackDelay: upstream.DefaultFailbackDelay, MaxUnsentBytes: memory.GetBytes(membudget.PendingWrites),
+		Logger: n.logger, Registerer: registry,
 	}, mirror.Config{
 		FS: vfs.OS{}, Clock: clock.System{}, Directory: filepath.Join(config.DataDirectory, mirrorDirectoryName),
 		MaxDiskBytes: config.DiskBudgetBytes, Memory: memory,

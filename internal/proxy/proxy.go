@@ -1,7 +1,7 @@
-// Package proxy joins an upstream.Link and a mirror.Cache into the backend of a server that is no member.
+// Package proxy joins an upstream.FailoverClient and a mirror.Cache into the backend of a server that is no member.
 //
 // A proxy has no durable state and acknowledges nothing itself, so it can be killed or wiped at any time. It answers a
-// default read only after a barrier that a member has confirmed with a majority.
+// linearizable read only after a barrier that a member has confirmed with a majority.
 package proxy
 
 import (
@@ -17,7 +17,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mirror"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
-	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
@@ -30,7 +30,7 @@ const (
 
 // Proxy implements api.Backend and api.Proxy.
 type Proxy struct {
-	*upstream.Link
+	*upstream.FailoverClient
 	*mirror.Cache
 	config mirror.Config
 	// denialCount belongs to runSubscriptions.
@@ -39,19 +39,19 @@ type Proxy struct {
 
 // Open returns a proxy that works while Run runs. It sets Source and StartReadAhead of cacheConfig.
 func Open(linkConfig upstream.Config, cacheConfig mirror.Config) (*Proxy, error) {
-	link := upstream.NewLink(linkConfig)
+	link := upstream.NewFailoverClient(linkConfig)
 	cacheConfig.Source, cacheConfig.StartReadAhead = link, func(read func()) { go read() }
 	cache, err := mirror.Open(cacheConfig)
 	if err != nil {
 		return nil, err
 	}
-	return &Proxy{Link: link, Cache: cache, config: cacheConfig}, nil
+	return &Proxy{FailoverClient: link, Cache: cache, config: cacheConfig}, nil
 }
 
 // Run returns upstream.ErrClusterReplaced or the error of ctx, after removing the proxy's files.
 func (p *Proxy) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return p.Link.Run(ctx) })
+	group.Go(func() error { return p.FailoverClient.Run(ctx) })
 	group.Go(func() error { return p.runSubscriptions(ctx) })
 	group.Go(func() error { return p.repeatStep(ctx, func() (bool, error) { return p.loadRange(ctx) }) })
 	group.Go(func() error { return p.repeatStep(ctx, p.Maintain) })
@@ -63,7 +63,7 @@ func (p *Proxy) loadRange(ctx context.Context) (hasMore bool, err error) {
 	if load == nil {
 		return false, nil
 	}
-	return true, load.Run(status.AllowHistory(ctx))
+	return true, load.Run(rpcmeta.AllowHistory(ctx))
 }
 
 // repeatStep logs the errors of step, which cost bandwidth and no answer.

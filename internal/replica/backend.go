@@ -144,17 +144,17 @@ func (r *Replica) GetStatus() status.Status {
 	current := r.node.GetStatus()
 	member, isMember := current.Membership.FindMember(r.config.MemberID)
 	result := status.Status{
-		ClusterID:    r.config.ClusterID,
-		MemberID:     r.config.MemberID,
-		LeaderID:     current.LeaderID,
-		Term:         current.Term,
-		CommitIndex:  current.CommitIndex,
-		AppliedIndex: current.AppliedIndex,
-		IsStarting:   !r.supervisor.startup.isServing.Load() && !current.IsLeaderOverdue,
-		IsStalled:    r.fileSystem.isWaiting(),
-		NeedsLink:    r.supervisor.link.isNeeded.Load(),
-		IsLearner:    member.IsLearner,
-		IsServing:    r.supervisor.isServing() && isMember && !current.IsStopped,
+		ClusterID:          r.config.ClusterID,
+		MemberID:           r.config.MemberID,
+		LeaderID:           current.LeaderID,
+		Term:               current.Term,
+		CommitIndex:        current.CommitIndex,
+		AppliedIndex:       current.AppliedIndex,
+		IsStarting:         !r.supervisor.startup.isServing.Load() && !current.IsLeaderOverdue,
+		IsStalled:          r.fileSystem.isWaiting(),
+		IsBandwidthLimited: r.supervisor.link.isNeeded.Load(),
+		IsLearner:          member.IsLearner,
+		IsServing:          r.supervisor.isServing() && isMember && !current.IsStopped,
 
 		SlowCause:         current.Verdict.Cause.String(),
 		ShedsClients:      current.Verdict.ShedsClients,

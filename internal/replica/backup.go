@@ -14,6 +14,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -26,7 +27,7 @@ const (
 // WriteBackup writes a backup that holds every write acknowledged before the call. If the caller accepts one without a
 // quorum, it holds this member's checkpoint and all later log entries, also those that wait for its disk.
 func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer, reportSize func(sizeBytes int64)) error {
-	isRescue := status.IsAllowedWithoutQuorum(ctx)
+	isRescue := rpcmeta.IsAllowedWithoutQuorum(ctx)
 	createTime := r.config.Clock.ReadWall().UTC()
 	hasLostLog := r.hasLostLog.Load() && !r.supervisor.startup.isServing.Load()
 	err := r.prepareBackup(ctx, isRescue)

@@ -20,7 +20,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube/scan"
-	memberstatus "github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
@@ -97,7 +97,9 @@ func (o *connectionOptions) dialEndpoints(ctx context.Context, endpoints []strin
 	var memberStatus *pb.StatusResponse
 	// A member can also fail during the call, and the next attempt then goes to another.
 	for range endpoints {
-		memberStatus, err = pb.NewMaintenanceClient(connection.ActiveConnection()).Status(memberstatus.AllowWithoutQuorum(ctx), &pb.StatusRequest{})
+		memberStatus, err = pb.NewMaintenanceClient(connection.ActiveConnection()).Status(
+			rpcmeta.AllowWithoutQuorum(ctx), &pb.StatusRequest{},
+		)
 		if status.Code(err) != codes.Unavailable {
 			break
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 type writeRecord struct {
@@ -58,7 +58,7 @@ func (a *app) newDeleteCommand() *cobra.Command {
 		}
 		ctx, cancel := a.client.LimitContext(ctx)
 		defer cancel()
-		ctx = status.RequestAudit(ctx)
+		ctx = rpcmeta.RequestAudit(ctx)
 		response, err := a.client.Delete(ctx, selected.Keys.Key, clientv3.WithRange(selected.Keys.RangeEnd))
 		if err != nil {
 			return fmt.Errorf("delete %s: %w", selected, err)

@@ -12,8 +12,8 @@ import (
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/seed"
-	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 // saveRescueBackup saves the most recent copy among the members at --endpoints. Every one of them must answer, because
@@ -26,7 +26,7 @@ func (a *app) saveRescueBackup(
 	if err == nil && path != standardOutputPath {
 		return backup.Description{}, fmt.Errorf("%s exists, and --without-quorum replaces no file", path)
 	}
-	ctx = status.AllowWithoutQuorum(ctx)
+	ctx = rpcmeta.AllowWithoutQuorum(ctx)
 	var (
 		connections []*client.Client
 		manifests   []backup.Manifest

@@ -17,7 +17,7 @@ import (
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/apply"
-	memberstatus "github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 const restoreHelp = `The plan is printed first, and applied after confirmation. Nothing is overwritten that changed in the meantime.
@@ -110,10 +110,10 @@ func (a *app) newUndeleteCommand() *cobra.Command {
 }
 
 func (a *app) runRestore(ctx context.Context, options restoreOptions, arguments []string) error {
-	if len(options.reason) > memberstatus.MaxReasonBytes {
-		return fmt.Errorf("--reason has %d bytes, expected at most %d", len(options.reason), memberstatus.MaxReasonBytes)
+	if len(options.reason) > rpcmeta.MaxReasonBytes {
+		return fmt.Errorf("--reason has %d bytes, expected at most %d", len(options.reason), rpcmeta.MaxReasonBytes)
 	} else if options.reason != "" {
-		ctx = memberstatus.AddReason(ctx, options.reason)
+		ctx = rpcmeta.AddReason(ctx, options.reason)
 	}
 	selected, err := a.resolveTarget(ctx, options.target, arguments)
 	if err != nil {

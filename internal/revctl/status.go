@@ -17,9 +17,8 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/client"
-	"github.com/voskar-cloud/revstore/internal/buildinfo"
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
-	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 const (
@@ -275,7 +274,7 @@ func (a *app) getStatus(ctx context.Context, endpoint string) memberStatusRecord
 		return newUnreachableRecord(endpoint, err)
 	}
 	defer connection.Close()
-	ctx, cancel := context.WithTimeout(status.AllowWithoutQuorum(ctx), a.connection.dialTimeout)
+	ctx, cancel := context.WithTimeout(rpcmeta.AllowWithoutQuorum(ctx), a.connection.dialTimeout)
 	defer cancel()
 	// Without the list, the member's own status still helps.
 	list, _ := pb.NewClusterClient(connection.ActiveConnection()).MemberList(ctx, &pb.MemberListRequest{})
@@ -287,7 +286,7 @@ func (a *app) getStatus(ctx context.Context, endpoint string) memberStatusRecord
 	var header metadata.MD
 	maintenance := pb.NewMaintenanceClient(connection.ActiveConnection())
 	_, _ = maintenance.Status(ctx, &pb.StatusRequest{}, grpc.Header(&header)) // After an error, the build is unknown.
-	record.Build = strings.Join(header.Get(buildinfo.HeaderKey), "")
+	record.Build = strings.Join(header.Get(rpcmeta.BuildKey), "")
 	if response.IsLearner {
 		record.Role = roleLearner
 	} else if response.Leader != 0 && response.Leader == response.Header.GetMemberId() {

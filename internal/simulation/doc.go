@@ -7,8 +7,8 @@
 // # Checks
 //
 // The first member to apply a revision defines it, and every later application must be identical. Clients compare
-// their answers with that history: writes and default reads are linearizable, a write is applied at most once and a
-// refused one never, watch streams and past reads are exact, and neither leases nor history expire early. A term has
+// their answers with that history: writes and linearizable reads are linearizable, a write is applied at most once and
+// a refused one never, watch streams and past reads are exact, and neither leases nor history expire early. A term has
 // one leader, and a run has one cluster. A member stops or discards data only because of an injected fault or its
 // removal. After the faults end, every member must serve writes, reads and watches within recoveryTimeout.
 //

@@ -47,8 +47,8 @@ func (p *proxyProcess) replaceFailedStream() {
 	}
 }
 
-// replaceLeaderlessStream moves to a member that has a leader, as upstream.Link does. A member that has missed its
-// removal never gets one.
+// replaceLeaderlessStream moves to a member that has a leader, as upstream.FailoverClient does. A member that has
+// missed its removal never gets one.
 func (p *proxyProcess) replaceLeaderlessStream() {
 	current, isMember := p.stream.server.(*process)
 	if !isMember || current.replica.GetStatus().LeaderID != 0 {

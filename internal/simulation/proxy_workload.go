@@ -81,7 +81,7 @@ func (p *proxyProcess) prepareWatch(client *watcher, sendRequests func(server)) 
 	})
 }
 
-// readCurrent is a default read. It calls onSuccess if a mirror has answered it.
+// readCurrent is a linearizable read. It calls onSuccess if a mirror has answered it.
 func (p *proxyProcess) readCurrent(prefix string, onSuccess func()) {
 	c := p.cluster
 	minRevision := c.history.observedRevision
@@ -100,7 +100,7 @@ func (p *proxyProcess) readHeldKeys(prefix string, revision int64) (hasRead bool
 	return hasRead
 }
 
-// checkProgress requires that, within recoveryTimeout, the proxy answers a default read from a mirror and brings a
+// checkProgress requires that, within recoveryTimeout, the proxy answers a linearizable read from a mirror and brings a
 // watcher up to date.
 func (x *proxy) checkProgress() {
 	c := x.cluster

@@ -224,7 +224,7 @@ func (w *workload) deleteKey(p *process, key string) {
 	}, nil)
 }
 
-// readCurrent is a default read of every key. It calls onSuccess, unless that is nil.
+// readCurrent is a linearizable read of every key. It calls onSuccess, unless that is nil.
 func (w *workload) readCurrent(p *process, onSuccess func()) {
 	minRevision := w.cluster.history.observedRevision
 	p.replica.GetConsensus().RequestReadBarrier(func(err error) {

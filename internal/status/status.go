@@ -22,7 +22,7 @@ type Caller interface {
 
 // ReadOrder keeps a forwarded RangeStream in order with the other reads of the server that forwards it.
 type ReadOrder struct {
-	// A serializable read becomes a default read if the upstream server's revision is below MinRevision.
+	// A serializable read becomes a linearizable read if the upstream server's revision is below MinRevision.
 	MinRevision int64
 	// RecordRevision receives the revision of the response's header, as soon as that is known.
 	RecordRevision func(revision int64)
@@ -39,7 +39,7 @@ func (e ResponseSizeError) Error() string {
 	return fmt.Sprintf("response of %d bytes exceeds its limit", e.SizeBytes)
 }
 
-// ErrReadStalled refuses a default read that another member can answer.
+// ErrReadStalled refuses a linearizable read that another member can answer.
 var ErrReadStalled = grpcstatus.Error(codes.Unavailable, "revstore: member has fallen behind, because its disk is full")
 
 // ErrRenewalWithoutLeader ends a stream of renewals that needs another endpoint. After etcd's no-leader error, clientv3
@@ -70,8 +70,8 @@ type Status struct {
 	IsStarting bool
 	// IsStalled reports that a write to the member's disk waits for space, so that it can propose nothing.
 	IsStalled bool
-	// NeedsLink reports that the member catches up only while it forwards no watches and lists.
-	NeedsLink bool
+	// IsBandwidthLimited reports that the member catches up only while it forwards no watches and lists.
+	IsBandwidthLimited bool
 	// IsHashUnconfirmed reports that the voters' states differ, and that no majority confirms this member's.
 	IsHashUnconfirmed bool
 	// SlowCause is empty unless the member is much slower than a majority.

@@ -28,7 +28,7 @@ var errSessionEnded = grpcstatus.Error(codes.Unavailable, "revstore: the connect
 
 // runCall runs call on the current session. It repeats it on another if the server refused it unexecuted or, with
 // isIdempotent, was unavailable in any way.
-func (l *Link) runCall(ctx context.Context, isIdempotent bool, call func(*Session) error) error {
+func (l *FailoverClient) runCall(ctx context.Context, isIdempotent bool, call func(*Session) error) error {
 	startTime := time.Now()
 	for attemptCount := 1; ; attemptCount++ {
 		session, err := l.acquireSession(ctx)
@@ -62,10 +62,12 @@ func (l *Link) runCall(ctx context.Context, isIdempotent bool, call func(*Sessio
 	}
 }
 
-// runUnaryCall is runCall for a call with request. Each server starts its own timeout, so a default read whose first
-// session has ended fails txnTimeout after its start. That requires hasLostQuorum, since a large response can take longer
-// on a slow link.
-func (l *Link) runUnaryCall(ctx context.Context, request any, isIdempotent bool, call func(context.Context, *Session) error) error {
+// runUnaryCall is runCall for a call with request. Each server starts its own timeout, so a linearizable read whose
+// first session has ended fails txnTimeout after its start. That requires hasLostQuorum, since a large response can
+// take longer on a slow link.
+func (l *FailoverClient) runUnaryCall(
+	ctx context.Context, request any, isIdempotent bool, call func(context.Context, *Session) error,
+) error {
 	if !isIdempotent || !needsQuorum(request) {
 		return l.runCall(ctx, isIdempotent, func(session *Session) error { return call(ctx, session) })
 	}
@@ -77,7 +79,7 @@ func (l *Link) runUnaryCall(ctx context.Context, request any, isIdempotent bool,
 }
 
 // startReadTimer calls cancel once txnTimeout has passed, the current session has ended, and hasLostQuorum is true.
-func (l *Link) startReadTimer(cancel context.CancelCauseFunc) (stopTimer func()) {
+func (l *FailoverClient) startReadTimer(cancel context.CancelCauseFunc) (stopTimer func()) {
 	var isStopped atomic.Bool
 	firstSession := l.current.Load().session
 	timer := time.AfterFunc(txnTimeout, func() {
@@ -118,7 +120,7 @@ func (s *Session) runAttempt(ctx context.Context, isIdempotent bool, call func(*
 }
 
 // acquireSession is WaitForSession with a timeout, whose error makes clientv3 repeat any request.
-func (l *Link) acquireSession(ctx context.Context) (*Session, error) {
+func (l *FailoverClient) acquireSession(ctx context.Context) (*Session, error) {
 	session := l.current.Load().session
 	if session.isOpen() {
 		return session, nil

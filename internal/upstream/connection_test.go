@@ -47,7 +47,9 @@ func TestConnectionIsResetAtItsClose(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	connection, err := NewLink(Config{}).dialServer(t.Context(), &Session{endpoint: url.URL{Host: listener.Addr().String()}})
+	connection, err := NewFailoverClient(Config{}).dialServer(
+		t.Context(), &Session{endpoint: url.URL{Host: listener.Addr().String()}},
+	)
 	require.NoError(t, err)
 	accepted, err := listener.Accept()
 	require.NoError(t, err)

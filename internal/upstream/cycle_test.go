@@ -37,7 +37,7 @@ func startPathServer(t *testing.T, path string) url.URL {
 }
 
 func TestLinkRefusesItsOwnDownstreamProxy(t *testing.T) {
-	link := NewLink(Config{})
+	link := NewFailoverClient(Config{})
 	session, err := link.openSession(t.Context(), startPathServer(t, "upstream"))
 	require.NoError(t, err)
 	link.current.Store(&sessionSlot{session: session})

@@ -1,8 +1,8 @@
 // Package upstream connects a proxy to one of several members or other proxies, and replaces that server when it fails.
 //
-// A Link has at most one current Session. A session is a connection with a subscription to no keys, whose heartbeats
-// carry the server's state. It ends when the connection receives nothing for a second, when the server stops serving,
-// or when the server has no leader and another endpoint has one.
+// A FailoverClient has at most one current Session. A session is a connection with a subscription to no keys, whose
+// heartbeats carry the server's state. It ends when the connection receives nothing for a second, when the server stops
+// serving, or when the server has no leader and another endpoint has one.
 //
 // Guarantees:
 //   - All sessions of a link belong to one cluster.

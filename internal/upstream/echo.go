@@ -55,6 +55,6 @@ func (s *Session) sendRequest(heartbeats deltapb.Delta_SubscribeClient, request 
 }
 
 // cannotRenewLeases reports that l is disconnected, or that its requests do not reach the server.
-func (l *Link) cannotRenewLeases() bool {
+func (l *FailoverClient) cannotRenewLeases() bool {
 	return l.isDisconnected() || l.current.Load().session.echo.losesRequests.Load()
 }

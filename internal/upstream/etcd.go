@@ -145,7 +145,7 @@ func (e *Etcd) newOutgoingContext(ctx context.Context) (context.Context, error) 
 	return e.Tokens.AddToken(passMetadata(ctx), connection)
 }
 
-// ForwardUnary is Link.ForwardUnary with one attempt.
+// ForwardUnary is FailoverClient.ForwardUnary with one attempt.
 func (e *Etcd) ForwardUnary(ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int) (response mem.BufferSlice, err error) {
 	connection, err := e.getConnection()
 	if err != nil {
@@ -184,7 +184,7 @@ func (e *Etcd) ProbeEndpoints(ctx context.Context, endpoints []byte, expectedClu
 	return err
 }
 
-// ForwardStream is like Link.ForwardStream, but answers lease renewals only after the half-close of client.
+// ForwardStream is like FailoverClient.ForwardStream, but answers lease renewals only after the half-close of client.
 func (e *Etcd) ForwardStream(method string, client grpc.ServerStream) error {
 	e.relayOnce.Do(func() { e.relay = newWatchRelay(etcdWatchWindowBytes, e.dialEndpoint) })
 	ctx, err := e.newOutgoingContext(client.Context())

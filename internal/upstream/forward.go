@@ -20,12 +20,13 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 // identityKeys includes the metadata with which etcd ignores the name of a certificate.
 var identityKeys = []string{
-	rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger, grpcserver.CallerKey, grpcserver.LinkKey,
+	rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger, rpcmeta.CallerKey, rpcmeta.LinkKey,
 	"grpcgateway-accept", "grpcgateway-authorization",
 }
 
@@ -34,7 +35,7 @@ func passCaller(ctx context.Context) context.Context {
 	var pairs []string
 	if stream := grpcserver.FindStream(ctx); stream != nil {
 		for _, value := range stream.EncodeCredentials() {
-			pairs = append(pairs, grpcserver.CallerKey, value)
+			pairs = append(pairs, rpcmeta.CallerKey, value)
 		}
 	}
 	return metadata.AppendToOutgoingContext(passMetadata(ctx), pairs...)
@@ -49,17 +50,19 @@ func passMetadata(ctx context.Context) context.Context {
 	return metadata.NewOutgoingContext(ctx, pairs)
 }
 
-func (l *Link) newOutgoingContext(ctx context.Context) context.Context {
+func (l *FailoverClient) newOutgoingContext(ctx context.Context) context.Context {
 	if l.marksCalls {
 		clientID := fmt.Sprint(admission.GetClient(ctx).ID)
-		return metadata.AppendToOutgoingContext(passCaller(ctx), grpcserver.ForwardedKey, clientID)
+		return metadata.AppendToOutgoingContext(passCaller(ctx), rpcmeta.ForwardedKey, clientID)
 	}
-	return metadata.AppendToOutgoingContext(passCaller(ctx), grpcserver.SharedConnectionKey, "true")
+	return metadata.AppendToOutgoingContext(passCaller(ctx), rpcmeta.SharedConnectionKey, "true")
 }
 
 // ForwardUnary repeats an incoming call on the current session, and returns the encoded response. If that exceeds
 // maxResponseBytes, it fails with a status.ResponseSizeError without receiving it.
-func (l *Link) ForwardUnary(ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int) (response mem.BufferSlice, err error) {
+func (l *FailoverClient) ForwardUnary(
+	ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int,
+) (response mem.BufferSlice, err error) {
 	if !l.marksCalls { // Otherwise each client has its own quota on the server.
 		err = l.acquireCallSlot(ctx)
 		if err != nil {
@@ -93,7 +96,7 @@ func needsQuorum(request any) bool {
 
 // acquireCallSlot refuses a call that has waited for txnTimeout, or for retryPeriod if the link reaches no leader. Each
 // group of calls would otherwise add the time that it takes to fail to the wait of all later ones.
-func (l *Link) acquireCallSlot(ctx context.Context) error {
+func (l *FailoverClient) acquireCallSlot(ctx context.Context) error {
 	startTime := time.Now()
 	ctx, cancel := context.WithTimeoutCause(ctx, txnTimeout, rpctypes.ErrGRPCRequestTooManyRequests)
 	defer cancel()
@@ -110,7 +113,7 @@ func (l *Link) acquireCallSlot(ctx context.Context) error {
 // IsQueuedCallExpired reports whether a call that has waited since startTime must fail without an attempt. That
 // requires an outage of retryPeriod or a timeout on a stalled session, so that a change of the server or a slow barrier
 // does not fail the whole queue.
-func (l *Link) IsQueuedCallExpired(startTime time.Time) bool {
+func (l *FailoverClient) IsQueuedCallExpired(startTime time.Time) bool {
 	if time.Since(startTime) < retryPeriod {
 		return false
 	}
@@ -137,7 +140,9 @@ func convertSizeError(err error, maxResponseBytes int) error {
 }
 
 // ForwardRangeStream answers an incoming call of RangeStream, which clientv3 would not repeat, with ScanRange.
-func (l *Link) ForwardRangeStream(request *pb.RangeRequest, order status.ReadOrder, client pb.KV_RangeStreamServer) error {
+func (l *FailoverClient) ForwardRangeStream(
+	request *pb.RangeRequest, order status.ReadOrder, client pb.KV_RangeStreamServer,
+) error {
 	// The last keys share their message with the summary, as they do on a member.
 	var unsent []*mvccpb.KeyValue
 	summary, err := l.scanRangeInOrder(l.newOutgoingContext(client.Context()), request, order, func(versions []*mvccpb.KeyValue) error {
@@ -155,7 +160,7 @@ func (l *Link) ForwardRangeStream(request *pb.RangeRequest, order status.ReadOrd
 }
 
 // ForwardStream repeats an incoming streaming call on the current session, without decoding its messages.
-func (l *Link) ForwardStream(method string, client grpc.ServerStream) error {
+func (l *FailoverClient) ForwardStream(method string, client grpc.ServerStream) error {
 	ctx := l.newOutgoingContext(client.Context())
 	session, err := l.acquireSession(ctx)
 	if err != nil {

@@ -16,7 +16,7 @@ import (
 
 func TestCallsThatWaitForSlotsFailInTimeWithoutServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		link, startTime := NewLink(Config{}), time.Now()
+		link, startTime := NewFailoverClient(Config{}), time.Now()
 		var calls errgroup.Group
 		for range 10 * maxForwardedCallCount {
 			calls.Go(func() error {
@@ -31,7 +31,7 @@ func TestCallsThatWaitForSlotsFailInTimeWithoutServer(t *testing.T) {
 
 func TestQueuedCallExpiresOnlyAfterOutageOfRetryPeriod(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		link, startTime := NewLink(Config{}), time.Now()
+		link, startTime := NewFailoverClient(Config{}), time.Now()
 		ctx, endSession := context.WithCancel(t.Context())
 		session := &Session{Context: ctx}
 		session.state.Store(&deltapb.ServerState{LeaderId: 1})
@@ -48,7 +48,9 @@ func TestQueuedCallExpiresOnlyAfterOutageOfRetryPeriod(t *testing.T) {
 
 func TestQueuedCallExpiresAfterTimeoutOnStalledSession(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		link, session, startTime := NewLink(Config{}), &Session{Context: t.Context()}, time.Now().Add(-retryPeriod)
+		link, session, startTime := NewFailoverClient(Config{}), &Session{
+			Context: t.Context(),
+		}, time.Now().Add(-retryPeriod)
 		session.state.Store(&deltapb.ServerState{LeaderId: 1})
 		session.recordReceive()
 		link.current.Store(&sessionSlot{session: session})

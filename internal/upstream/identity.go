@@ -17,7 +17,7 @@ const clusterPollInterval = 2 * silenceTimeout
 type clusterCounts map[uint64]int
 
 // pollClusters asks all endpoints, until one cluster has a majority of them. majorityID is zero if none has.
-func (l *Link) pollClusters(ctx context.Context) (counts clusterCounts, majorityID uint64) {
+func (l *FailoverClient) pollClusters(ctx context.Context) (counts clusterCounts, majorityID uint64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // It ends the sessions.
 	endpoints := l.config.ListEndpoints()
@@ -45,7 +45,9 @@ func (l *Link) pollClusters(ctx context.Context) (counts clusterCounts, majority
 // identifyCluster sets the link's cluster to the one that most of the answering endpoints belong to. The first session
 // alone could be with another cluster that has taken over one address. Without a majority of all endpoints, the polls
 // continue, and can call replaceCluster.
-func (l *Link) identifyCluster(ctx context.Context, first *Session, replaceCluster context.CancelCauseFunc) error {
+func (l *FailoverClient) identifyCluster(
+	ctx context.Context, first *Session, replaceCluster context.CancelCauseFunc,
+) error {
 	if len(l.config.ListEndpoints()) == 1 {
 		l.config.ClusterID = first.getClusterID()
 		return nil
@@ -65,7 +67,7 @@ func (l *Link) identifyCluster(ctx context.Context, first *Session, replaceClust
 	return nil
 }
 
-func (l *Link) confirmCluster(ctx context.Context, clusterID uint64, replaceCluster context.CancelCauseFunc) {
+func (l *FailoverClient) confirmCluster(ctx context.Context, clusterID uint64, replaceCluster context.CancelCauseFunc) {
 	for {
 		select {
 		case <-time.After(clusterPollInterval):

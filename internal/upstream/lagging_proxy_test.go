@@ -52,7 +52,7 @@ func (p *fakeProxy) Subscribe(stream deltapb.Delta_SubscribeServer) error {
 }
 
 // newLinkToFakeProxy requires a synctest bubble. The link's only endpoint is proxy.
-func newLinkToFakeProxy(t *testing.T, proxy *fakeProxy) *Link {
+func newLinkToFakeProxy(t *testing.T, proxy *fakeProxy) *FailoverClient {
 	listener, server := bufconn.Listen(1<<20), grpc.NewServer(grpc.WaitForHandlers(true))
 	deltapb.RegisterDeltaServer(server, proxy)
 	go func() { _ = server.Serve(listener) }()
@@ -60,10 +60,10 @@ func newLinkToFakeProxy(t *testing.T, proxy *fakeProxy) *Link {
 		server.Stop()
 		time.Sleep(time.Minute) // The remaining goroutines of the link wait for timers.
 	})
-	return NewLink(Config{
+	return NewFailoverClient(Config{
 		ListEndpoints: func() []url.URL { return []url.URL{{Host: "candidate"}} },
 		Dial:          func(ctx context.Context, _ url.URL) (net.Conn, error) { return listener.DialContext(ctx) },
-		Probation:     DefaultProbation,
+		FailbackDelay: DefaultFailbackDelay,
 	})
 }
 
@@ -98,7 +98,7 @@ func TestOnlyProxyWithBacklogReachesLeaderWithoutBarrier(t *testing.T) {
 		hopCount                 uint32
 		isIntermediate, expected bool
 	}{"proxy with backlog": {1, true, true}, "proxy without backlog": {1, false, false}, "member": {0, true, false}} {
-		link, session := NewLink(Config{}), newFakeSession(t, testCase.hopCount)
+		link, session := NewFailoverClient(Config{}), newFakeSession(t, testCase.hopCount)
 		link.current.Store(&sessionSlot{session: session})
 		session.isIntermediate.Store(testCase.isIntermediate)
 		session.liveness.receiveTime.Store(math.MaxInt64)
@@ -123,7 +123,7 @@ func TestLinkDoesNotReturnToLaggingProxy(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				link := newLinkToFakeProxy(t, testCase.proxy)
-				ctx, cancel := context.WithTimeout(t.Context(), 30*DefaultProbation)
+				ctx, cancel := context.WithTimeout(t.Context(), 30*DefaultFailbackDelay)
 				defer cancel()
 				preferred := link.waitForPreferredSession(t.Context(), ctx.Done(), newFakeSession(t, 1))
 				require.Equal(t, testCase.isReturnExpected, preferred != nil)

@@ -60,7 +60,7 @@ func (s *Session) recordReceive() {
 }
 
 // recordLeaderTime follows each read from the connection of session.
-func (l *Link) recordLeaderTime(session *Session) {
+func (l *FailoverClient) recordLeaderTime(session *Session) {
 	if l.current.Load().session == session && session.hasLeader() {
 		now := readMonotonicNanos()
 		l.leaderTime.Store(now)
@@ -71,7 +71,7 @@ func (l *Link) recordLeaderTime(session *Session) {
 }
 
 // hasLostQuorum reports that reachesLeader has been false for retryPeriod, which exceeds a change of the server.
-func (l *Link) hasLostQuorum() bool {
+func (l *FailoverClient) hasLostQuorum() bool {
 	return !l.reachesLeader() && time.Duration(readMonotonicNanos()-l.quorumTime.Load()) >= retryPeriod
 }
 
@@ -206,14 +206,14 @@ func (s *Session) waitForFirstBarrier() error {
 func (s *Session) canServe() bool { return s.hasLeader() && !s.liveness.isStalled.Load() }
 
 // isDisconnected reports that the newest session has no leader, or has been silent for half of silenceTimeout.
-func (l *Link) isDisconnected() bool {
+func (l *FailoverClient) isDisconnected() bool {
 	session := l.current.Load().session
 	return !session.hasLeader() || time.Duration(readMonotonicNanos()-session.liveness.receiveTime.Load()) >= silenceTimeout/2
 }
 
 // reachesLeader also requires a confirmed read barrier, which a server that only hears its leader cannot give.
 // A proxy with a backlog is exempt: its barriers wait for that backlog, and its renewals do not.
-func (l *Link) reachesLeader() bool {
+func (l *FailoverClient) reachesLeader() bool {
 	session := l.current.Load().session
 	if !session.hasLeader() || l.isDisconnected() {
 		return false

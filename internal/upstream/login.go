@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/voskar-cloud/revstore/internal/auth"
-	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 // Login is a user with a password. With an empty User, a connection is identified by its certificate.
@@ -80,7 +80,7 @@ func (t *TokenSource) recordResult(ctx context.Context, err error) (isSuspect bo
 		return false
 	}
 	pairs, _ := metadata.FromOutgoingContext(ctx)
-	isSuspect = errors.Is(err, auth.ErrUntrustedProxy) || len(pairs.Get(grpcserver.CallerKey)) == 0 &&
+	isSuspect = errors.Is(err, auth.ErrUntrustedProxy) || len(pairs.Get(rpcmeta.CallerKey)) == 0 &&
 		(errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(err, rpctypes.ErrGRPCUserEmpty) ||
 			errors.Is(err, rpctypes.ErrGRPCAuthOldRevision))
 	if isSuspect {
@@ -160,11 +160,11 @@ func (m linkMetadata) GetRequestMetadata(context.Context, ...string) (map[string
 func (linkMetadata) RequireTransportSecurity() bool { return false }
 
 // buildIdentityOptions returns the dial options with which a session identifies itself. A member is trusted as a peer.
-func (l *Link) buildIdentityOptions() []grpc.DialOption {
-	kind := grpcserver.ProxyLink
+func (l *FailoverClient) buildIdentityOptions() []grpc.DialOption {
+	kind := rpcmeta.ProxyLink
 	if l.config.IsLeaf || l.config.Dial != nil {
-		kind = grpcserver.ClientLink
+		kind = rpcmeta.ClientLink
 	}
 	tokens := &TokenSource{Login: l.config.Login}
-	return append(tokens.BuildDialOptions(), grpc.WithPerRPCCredentials(linkMetadata{grpcserver.LinkKey: kind}))
+	return append(tokens.BuildDialOptions(), grpc.WithPerRPCCredentials(linkMetadata{rpcmeta.LinkKey: kind}))
 }

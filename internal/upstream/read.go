@@ -13,11 +13,14 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 // ReadEvents calls that method of the Delta service.
-func (l *Link) ReadEvents(ctx context.Context, request *deltapb.ReadEventsRequest) (response *deltapb.ReadEventsResponse, err error) {
+func (l *FailoverClient) ReadEvents(
+	ctx context.Context, request *deltapb.ReadEventsRequest,
+) (response *deltapb.ReadEventsResponse, err error) {
 	err = l.runCall(ctx, true, func(session *Session) (err error) {
 		response, err = session.ReadEvents(ctx, request)
 		return err
@@ -27,19 +30,21 @@ func (l *Link) ReadEvents(ctx context.Context, request *deltapb.ReadEventsReques
 
 // ScanRange calls RangeStream, passes the keys of each chunk to visit, and returns the other fields of the response. If
 // the server fails, it continues on another at the same revision.
-func (l *Link) ScanRange(ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error) (*pb.RangeResponse, error) {
+func (l *FailoverClient) ScanRange(
+	ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error,
+) (*pb.RangeResponse, error) {
 	return l.scanRangeInOrder(ctx, request, status.ReadOrder{RecordRevision: func(int64) {}}, visit)
 }
 
 // scanRangeInOrder is ScanRange with the constraints of order.
-func (l *Link) scanRangeInOrder(
+func (l *FailoverClient) scanRangeInOrder(
 	ctx context.Context, request *pb.RangeRequest, order status.ReadOrder, visit func([]*mvccpb.KeyValue) error,
 ) (*pb.RangeResponse, error) {
 	if request.Revision > 0 {
 		return l.countAndScan(ctx, request, order, visit)
 	}
 	// The caller has named no revision, so a compaction between the two calls must not fail its read.
-	ctx = status.AllowHistory(ctx)
+	ctx = rpcmeta.AllowHistory(ctx)
 	for attemptCount, hasVisited := 1, false; ; attemptCount++ {
 		summary, err := l.countAndScan(ctx, request, order, func(versions []*mvccpb.KeyValue) error {
 			hasVisited = true
@@ -50,21 +55,23 @@ func (l *Link) scanRangeInOrder(
 		}
 		if attemptCount == maxCallAttempts {
 			// The revision follows the keys, too late for a comparison with order.MinRevision.
-			summary, err = l.scanCurrentRange(ctx, copyAsDefaultRead(request), visit)
+			summary, err = l.scanCurrentRange(ctx, copyAsLinearizableRead(request), visit)
 			order.RecordRevision(summary.GetHeader().GetRevision())
 			return summary, err
 		}
 	}
 }
 
-func copyAsDefaultRead(request *pb.RangeRequest) *pb.RangeRequest {
+func copyAsLinearizableRead(request *pb.RangeRequest) *pb.RangeRequest {
 	copied := proto.CloneOf(request)
 	copied.Serializable = false
 	return copied
 }
 
 // scanCurrentRange is ScanRange in one call, whose server selects the revision. It cannot continue on another server.
-func (l *Link) scanCurrentRange(ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error) (*pb.RangeResponse, error) {
+func (l *FailoverClient) scanCurrentRange(
+	ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error,
+) (*pb.RangeResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var summary *pb.RangeResponse
@@ -89,7 +96,7 @@ func (l *Link) scanCurrentRange(ctx context.Context, request *pb.RangeRequest, v
 	return summary, cmp.Or(err, scanError)
 }
 
-func (l *Link) countAndScan(
+func (l *FailoverClient) countAndScan(
 	ctx context.Context, request *pb.RangeRequest, order status.ReadOrder, visit func([]*mvccpb.KeyValue) error,
 ) (*pb.RangeResponse, error) {
 	// A stream names its revision only at its end, which is too late for a resumption.
@@ -104,7 +111,7 @@ func (l *Link) countAndScan(
 	isServerBehind := err == nil && summary.Header.Revision < order.MinRevision ||
 		errors.Is(err, rpctypes.ErrGRPCFutureRev) && request.Revision <= order.MinRevision
 	if request.Serializable && isServerBehind {
-		return l.countAndScan(ctx, copyAsDefaultRead(request), order, visit)
+		return l.countAndScan(ctx, copyAsLinearizableRead(request), order, visit)
 	}
 	if err != nil {
 		return nil, err
@@ -122,9 +129,11 @@ func (l *Link) countAndScan(
 	return summary, err
 }
 
-// scanRemainingKeys is runCall for scanRange. Consecutive attempts of a default read share the timeout of runUnaryCall
-// until one receives keys. That attempt has passed its barrier, and needs no quorum to finish.
-func (l *Link) scanRemainingKeys(ctx context.Context, remaining *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error) error {
+// scanRemainingKeys is runCall for scanRange. Consecutive attempts of a linearizable read share the timeout of
+// runUnaryCall until one receives keys. That attempt has passed its barrier, and needs no quorum to finish.
+func (l *FailoverClient) scanRemainingKeys(
+	ctx context.Context, remaining *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error,
+) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	isTimerRunning, stopTimer := false, func() {}

@@ -23,7 +23,7 @@ import (
 // slowResponseDuration is the time in which a fakeMember answers a read that it can serve.
 const slowResponseDuration = 3 * txnTimeout
 
-// fakeMember always names a leader. While isQuorumLost is set, it confirms no barrier, and default reads time out.
+// fakeMember always names a leader. While isQuorumLost is set, it confirms no barrier, and linearizable reads time out.
 type fakeMember struct {
 	deltapb.UnimplementedDeltaServer
 	pb.UnimplementedKVServer
@@ -69,7 +69,9 @@ func (m *fakeMember) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStr
 }
 
 // runMovedRead calls read on a link whose connection breaks a second before txnTimeout.
-func runMovedRead(t *testing.T, isQuorumLost bool, read func(context.Context, *Link) error) (duration time.Duration, err error) {
+func runMovedRead(
+	t *testing.T, isQuorumLost bool, read func(context.Context, *FailoverClient) error,
+) (duration time.Duration, err error) {
 	synctest.Test(t, func(t *testing.T) {
 		member, listener, server := &fakeMember{}, bufconn.Listen(1<<20), grpc.NewServer()
 		deltapb.RegisterDeltaServer(server, member)
@@ -80,7 +82,7 @@ func runMovedRead(t *testing.T, isQuorumLost bool, read func(context.Context, *L
 			time.Sleep(time.Minute) // The remaining goroutines wait for timers.
 		})
 		var connection atomic.Pointer[net.Conn]
-		link := NewLink(Config{
+		link := NewFailoverClient(Config{
 			ListEndpoints: func() []url.URL { return []url.URL{{Host: "member"}} }, ClusterID: 1, Logger: slog.New(slog.DiscardHandler),
 			Dial: func(ctx context.Context, _ url.URL) (net.Conn, error) {
 				dialed, err := listener.DialContext(ctx)
@@ -99,17 +101,17 @@ func runMovedRead(t *testing.T, isQuorumLost bool, read func(context.Context, *L
 	return duration, err
 }
 
-func newForwardedRange(isSerializable bool) func(context.Context, *Link) error {
-	return func(ctx context.Context, link *Link) error {
+func newForwardedRange(isSerializable bool) func(context.Context, *FailoverClient) error {
+	return func(ctx context.Context, link *FailoverClient) error {
 		_, err := link.ForwardUnary(ctx, pb.KV_Range_FullMethodName, &pb.RangeRequest{Serializable: isSerializable}, true, 1<<20)
 		return err
 	}
 }
 
-func TestMovedDefaultReadKeepsItsTimeout(t *testing.T) {
-	for name, read := range map[string]func(context.Context, *Link) error{
+func TestMovedLinearizableReadKeepsItsTimeout(t *testing.T) {
+	for name, read := range map[string]func(context.Context, *FailoverClient) error{
 		"Range": newForwardedRange(false),
-		"RangeStream": func(ctx context.Context, link *Link) error {
+		"RangeStream": func(ctx context.Context, link *FailoverClient) error {
 			_, err := link.ScanRange(ctx, &pb.RangeRequest{}, nil)
 			return err
 		},
@@ -122,15 +124,15 @@ func TestMovedDefaultReadKeepsItsTimeout(t *testing.T) {
 
 func TestMovedReadWaitsBeyondTimeoutForSlowResponse(t *testing.T) {
 	for _, isSerializable := range []bool{false, true} {
-		// Only the default read has a quorum.
+		// Only the linearizable read has a quorum.
 		duration, err := runMovedRead(t, isSerializable, newForwardedRange(isSerializable))
 		require.NoError(t, err, "isSerializable=%t", isSerializable)
 		require.Greater(t, duration, slowResponseDuration, "isSerializable=%t", isSerializable)
 	}
 }
 
-func newRangeScan(isKeysOnly bool) func(context.Context, *Link) error {
-	return func(ctx context.Context, link *Link) error {
+func newRangeScan(isKeysOnly bool) func(context.Context, *FailoverClient) error {
+	return func(ctx context.Context, link *FailoverClient) error {
 		request := &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), KeysOnly: isKeysOnly}
 		_, err := link.ScanRange(ctx, request, func([]*mvccpb.KeyValue) error { return nil })
 		return err

@@ -10,8 +10,9 @@ import (
 	"time"
 )
 
-// DefaultProbation is the Config.Probation of a proxy. It exceeds the time in which a restarted member fails again.
-const DefaultProbation = 10 * silenceTimeout
+// DefaultFailbackDelay is the Config.FailbackDelay of a proxy. It exceeds the time in which a restarted member fails
+// again.
+const DefaultFailbackDelay = 10 * silenceTimeout
 
 var (
 	// errServerReplaced ends a session whose server works, and so completes its calls.
@@ -21,12 +22,12 @@ var (
 )
 
 // getPreferredEndpoint returns the same random element of endpoints for the life of the link.
-func (l *Link) getPreferredEndpoint(endpoints []url.URL) url.URL {
+func (l *FailoverClient) getPreferredEndpoint(endpoints []url.URL) url.URL {
 	return endpoints[l.preference%len(endpoints)]
 }
 
 // useSession returns when session, or a better one that has replaced it, has failed.
-func (l *Link) useSession(ctx context.Context, session *Session) {
+func (l *FailoverClient) useSession(ctx context.Context, session *Session) {
 	for session != nil {
 		session = l.replaceWhenOutranked(ctx, session)
 	}
@@ -34,7 +35,7 @@ func (l *Link) useSession(ctx context.Context, session *Session) {
 
 // replaceWhenOutranked returns the session that has replaced current, or nil once current has failed. Without the return
 // to the preferred endpoint, a rolling restart would leave most links on the member that restarted first.
-func (l *Link) replaceWhenOutranked(ctx context.Context, current *Session) *Session {
+func (l *FailoverClient) replaceWhenOutranked(ctx context.Context, current *Session) *Session {
 	searching, stop := context.WithCancel(ctx)
 	defer stop()
 	var replacement atomic.Pointer[Session]
@@ -68,7 +69,7 @@ func (l *Link) replaceWhenOutranked(ctx context.Context, current *Session) *Sess
 
 // waitForFasterSession returns a session with another endpoint once the server of current is slow, or nil once stop is
 // closed.
-func (l *Link) waitForFasterSession(ctx context.Context, stop <-chan struct{}, current *Session) *Session {
+func (l *FailoverClient) waitForFasterSession(ctx context.Context, stop <-chan struct{}, current *Session) *Session {
 	for delay := attemptInterval; ; {
 		select {
 		case <-stop:
@@ -104,8 +105,8 @@ func (s *Session) canReplace(current *Session) bool {
 
 // waitForPreferredSession returns a session with the preferred endpoint that has stayed open for the probation, or nil
 // if current is with that endpoint, or once stop is closed.
-func (l *Link) waitForPreferredSession(ctx context.Context, stop <-chan struct{}, current *Session) *Session {
-	if l.config.Probation == 0 {
+func (l *FailoverClient) waitForPreferredSession(ctx context.Context, stop <-chan struct{}, current *Session) *Session {
+	if l.config.FailbackDelay == 0 {
 		return nil
 	}
 	for endpoint := l.getPreferredEndpoint(l.config.ListEndpoints()); endpoint != current.endpoint; {
@@ -114,7 +115,7 @@ func (l *Link) waitForPreferredSession(ctx context.Context, stop <-chan struct{}
 		case <-stop:
 			candidate.discard()
 			return nil
-		case <-time.After(l.config.Probation + rand.N(l.config.Probation)):
+		case <-time.After(l.config.FailbackDelay + rand.N(l.config.FailbackDelay)):
 		}
 		if candidate.canReplace(current) {
 			return candidate

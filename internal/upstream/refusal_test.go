@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
-	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -26,9 +26,11 @@ func TestWriteToUnreachableEtcdIsReportedAsNotSent(t *testing.T) {
 }
 
 func TestStandbyDoesNotConnectForCallThatWasAlreadyForwarded(t *testing.T) {
-	standby := &Standby{Config: Config{ListEndpoints: func() []url.URL { return nil }, Logger: slog.New(slog.DiscardHandler)}}
+	standby := &PeerForwarder{
+		Config: Config{ListEndpoints: func() []url.URL { return nil }, Logger: slog.New(slog.DiscardHandler)},
+	}
 	defer standby.Close()
-	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(grpcserver.ForwardedKey, "1"))
+	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(rpcmeta.ForwardedKey, "1"))
 	_, err := standby.ForwardUnary(ctx, pb.KV_Put_FullMethodName, &pb.PutRequest{}, false, 1<<20)
 	require.ErrorIs(t, err, status.ErrWriteNotSent)
 	require.Nil(t, standby.link)

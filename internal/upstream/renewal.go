@@ -17,7 +17,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
-	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -39,13 +39,13 @@ var errRenewalLate = errors.New("it has not answered a lease renewal within the 
 // streams of one connection. A renewal is idempotent, so those without a response are repeated after a failure.
 type Renewer struct {
 	// useLink calls run with the link. standby is its owner, if the link carries nothing else.
-	useLink func(run func(*Link) error) error
-	standby *Standby
+	useLink func(run func(*FailoverClient) error) error
+	standby *PeerForwarder
 	// isDisconnected is cannotRenewLeases of the link, or isDisconnected of standby.
 	isDisconnected func() bool
 	// setClusterID must precede each use of standby's link.
 	setClusterID func()
-	// marksCalls adds grpcserver.ForwardedKey to the stream.
+	// marksCalls adds rpcmeta.ForwardedKey to the stream.
 	marksCalls bool
 	wake       chan struct{}
 
@@ -77,15 +77,15 @@ func (p *pendingRenewal) finishRenewal(response *pb.LeaseKeepAliveResponse, err 
 }
 
 // NewRenewer returns a Renewer that uses the sessions of l.
-func (l *Link) NewRenewer() *Renewer {
+func (l *FailoverClient) NewRenewer() *Renewer {
 	return &Renewer{
-		useLink:        func(run func(*Link) error) error { return run(l) },
+		useLink:        func(run func(*FailoverClient) error) error { return run(l) },
 		isDisconnected: l.cannotRenewLeases, wake: make(chan struct{}, 1),
 	}
 }
 
 // NewFallbackRenewer returns a Renewer that selects among the endpoints of l by itself. The caller must close it.
-func (l *Link) NewFallbackRenewer() *Renewer {
+func (l *FailoverClient) NewFallbackRenewer() *Renewer {
 	renewer := newStandbyRenewer(Config{
 		ListEndpoints: l.config.ListEndpoints, GetTLSConfig: l.config.GetTLSConfig, Dial: l.config.Dial, Logger: l.config.Logger,
 		Login: l.config.Login, acceptsForwardedHeartbeats: true,
@@ -93,7 +93,7 @@ func (l *Link) NewFallbackRenewer() *Renewer {
 	useStandby := renewer.useLink
 	// The Renewer is not used before l has had a session.
 	renewer.setClusterID = sync.OnceFunc(func() { renewer.standby.Config.ClusterID = l.GetStatus().ClusterID })
-	renewer.useLink = func(run func(*Link) error) error {
+	renewer.useLink = func(run func(*FailoverClient) error) error {
 		renewer.setClusterID()
 		return useStandby(run)
 	}
@@ -109,9 +109,9 @@ func NewMemberRenewer(config Config) *Renewer {
 
 func newStandbyRenewer(config Config) *Renewer {
 	config.Logger = config.Logger.With("calls", "lease renewals")
-	standby := &Standby{Config: config}
+	standby := &PeerForwarder{Config: config}
 	return &Renewer{
-		useLink: func(run func(*Link) error) error { return standby.useLink(context.Background(), run) },
+		useLink: func(run func(*FailoverClient) error) error { return standby.useLink(context.Background(), run) },
 		standby: standby, isDisconnected: standby.isDisconnected, setClusterID: func() {}, wake: make(chan struct{}, 1),
 	}
 }
@@ -133,15 +133,15 @@ func (r *Renewer) ProbeLeader() bool {
 	return link.reachesLeader()
 }
 
-// ForwardHeartbeats relays a call with grpcserver.RenewalHeartbeatKey to the server that gets the renewals of r. Each
+// ForwardHeartbeats relays a call with rpcmeta.RenewalHeartbeatKey to the server that gets the renewals of r. Each
 // server adds a value to that key, which ends a cycle of proxies.
 func (r *Renewer) ForwardHeartbeats(client grpc.ServerStream) error {
-	hops := metadata.ValueFromIncomingContext(client.Context(), grpcserver.RenewalHeartbeatKey)
+	hops := metadata.ValueFromIncomingContext(client.Context(), rpcmeta.RenewalHeartbeatKey)
 	if len(hops) > maxHopCount {
 		return status.ErrWriteNotSent
 	}
-	ctx := metadata.NewOutgoingContext(client.Context(), metadata.MD{grpcserver.RenewalHeartbeatKey: append(hops, "true")})
-	return r.useLink(func(link *Link) error {
+	ctx := metadata.NewOutgoingContext(client.Context(), metadata.MD{rpcmeta.RenewalHeartbeatKey: append(hops, "true")})
+	return r.useLink(func(link *FailoverClient) error {
 		session, err := link.acquireSession(ctx)
 		if err != nil {
 			return err
@@ -152,10 +152,10 @@ func (r *Renewer) ForwardHeartbeats(client grpc.ServerStream) error {
 
 func (r *Renewer) markContext(ctx context.Context) context.Context {
 	if r.marksCalls {
-		return metadata.AppendToOutgoingContext(ctx, grpcserver.ForwardedKey, "renewals")
+		return metadata.AppendToOutgoingContext(ctx, rpcmeta.ForwardedKey, "renewals")
 	}
 	if r.standby != nil {
-		return metadata.AppendToOutgoingContext(ctx, grpcserver.RepeatedRenewalKey, "true")
+		return metadata.AppendToOutgoingContext(ctx, rpcmeta.RepeatedRenewalKey, "true")
 	}
 	return ctx
 }
@@ -197,7 +197,7 @@ func (r *Renewer) runUntilIdle() {
 }
 
 // runStreams returns nil when no renewal is left, or the error of a wait for a session.
-func (r *Renewer) runStreams(link *Link) error {
+func (r *Renewer) runStreams(link *FailoverClient) error {
 	for {
 		session, err := link.acquireSession(context.Background())
 		if err != nil {

@@ -22,7 +22,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
-	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	memberstatus "github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -75,7 +75,7 @@ type Session struct {
 }
 
 // openSession returns once the server has reported its state. The session ends at the latest with ctx.
-func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, error) {
+func (l *FailoverClient) openSession(ctx context.Context, endpoint url.URL) (*Session, error) {
 	transportCredentials := insecure.NewCredentials()
 	if endpoint.Scheme == "https" && l.config.Dial == nil {
 		transportCredentials = credentials.NewTLS(l.config.GetTLSConfig())
@@ -96,7 +96,7 @@ func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, err
 	session.DeltaClient, session.History, session.connection = deltapb.NewDeltaClient(connection), historypb.NewHistoryClient(connection), connection
 	session.Context, session.endSession = context.WithCancelCause(ctx)
 	if l.config.acceptsForwardedHeartbeats {
-		ctx = metadata.AppendToOutgoingContext(ctx, grpcserver.RenewalHeartbeatKey, "true")
+		ctx = metadata.AppendToOutgoingContext(ctx, rpcmeta.RenewalHeartbeatKey, "true")
 	}
 	context.AfterFunc(session.Context, func() { session.drainConnection(ctx) })
 	// The heartbeats continue during the drain, which silence would end.
@@ -176,7 +176,7 @@ func (s *Session) hasLeader() bool { return s.isOpen() && s.state.Load().GetLead
 func (s *Session) isProxy() bool { return s.state.Load().GetHopCount() > 0 }
 
 // newSingleDialer keeps gRPC from reconnecting, perhaps to a server of another cluster, while a session drains.
-func (l *Link) newSingleDialer(session *Session) func(context.Context, string) (net.Conn, error) {
+func (l *FailoverClient) newSingleDialer(session *Session) func(context.Context, string) (net.Conn, error) {
 	var hasDialed atomic.Bool
 	return func(ctx context.Context, _ string) (net.Conn, error) {
 		if hasDialed.Swap(true) {
@@ -193,7 +193,7 @@ func (c *Config) dialEndpoint(ctx context.Context, endpoint url.URL) (net.Conn, 
 	return new(net.Dialer).DialContext(ctx, "tcp", endpoint.Host)
 }
 
-func (l *Link) dialServer(ctx context.Context, session *Session) (connection net.Conn, err error) {
+func (l *FailoverClient) dialServer(ctx context.Context, session *Session) (connection net.Conn, err error) {
 	endpoint := session.endpoint
 	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
 	defer cancel()

@@ -65,7 +65,9 @@ func TestCallOutlastsSilenceOnlyOfStoppingServer(t *testing.T) {
 				}))
 				go func() { _ = server.Serve(listener) }()
 				defer server.Stop()
-				link := NewLink(Config{Dial: func(context.Context, url.URL) (net.Conn, error) { return clientEnd, nil }})
+				link := NewFailoverClient(
+					Config{Dial: func(context.Context, url.URL) (net.Conn, error) { return clientEnd, nil }},
+				)
 				session, err := link.openSession(t.Context(), url.URL{Host: "member"})
 				require.NoError(t, err)
 				startTime := time.Now()

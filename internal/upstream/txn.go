@@ -59,7 +59,7 @@ type txnResult struct {
 
 // ExecuteTxn sends a command of deltapb.Txn, and returns the serialized TxnResponse. If ctx ends first, it withdraws the
 // command from its queue, or from that of the server.
-func (l *Link) ExecuteTxn(callerCtx context.Context, command []byte) (response []byte, err error) {
+func (l *FailoverClient) ExecuteTxn(callerCtx context.Context, command []byte) (response []byte, err error) {
 	ctx, cancel := context.WithTimeoutCause(callerCtx, txnTimeout, rpctypes.ErrGRPCTimeout)
 	defer cancel()
 	results, startTime := make(chan txnResult, 1), time.Now()

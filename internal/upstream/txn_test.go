@@ -30,7 +30,7 @@ func TestSentTxnTimesOutOnlyIfNoResultsCanDelayIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				link, session := NewLink(Config{}), &Session{Context: t.Context()}
+				link, session := NewFailoverClient(Config{}), &Session{Context: t.Context()}
 				session.txns = txnStream{maxUnsentBytes: minUnsentBytes, wake: make(chan struct{}, 1), pending: map[uint64]chan<- txnResult{}}
 				session.state.Store(test.state)
 				session.recordReceive()
@@ -61,7 +61,7 @@ func TestSentTxnTimesOutIfProxyAnswersNoProbe(t *testing.T) {
 			}))
 		require.NoError(t, err)
 		defer connection.Close()
-		link, session := NewLink(Config{}), &Session{Context: t.Context(), connection: connection}
+		link, session := NewFailoverClient(Config{}), &Session{Context: t.Context(), connection: connection}
 		session.txns = txnStream{maxUnsentBytes: minUnsentBytes, wake: make(chan struct{}, 1), pending: map[uint64]chan<- txnResult{}}
 		session.state.Store(&deltapb.ServerState{LeaderId: 1, HopCount: 1})
 		session.recordReceive()
@@ -108,7 +108,7 @@ func TestSentTxnTimesOutIfProxyStopsAnsweringDuringBarrier(t *testing.T) {
 					}))
 				require.NoError(t, err)
 				defer connection.Close()
-				link, session := NewLink(Config{}), &Session{Context: t.Context(), connection: connection}
+				link, session := NewFailoverClient(Config{}), &Session{Context: t.Context(), connection: connection}
 				session.txns = txnStream{maxUnsentBytes: minUnsentBytes, wake: make(chan struct{}, 1), pending: map[uint64]chan<- txnResult{}}
 				session.state.Store(&deltapb.ServerState{LeaderId: 1, HopCount: 1})
 				link.current.Store(&sessionSlot{session: session})
@@ -132,7 +132,7 @@ func TestSentTxnTimesOutIfProxyStopsAnsweringDuringBarrier(t *testing.T) {
 // ExecuteTxn for a new client.
 func runWithFullQueue(t *testing.T, test func(t *testing.T, isAccepted func(commandBytes int) bool)) {
 	synctest.Test(t, func(t *testing.T) {
-		link, session := NewLink(Config{}), &Session{Context: t.Context()}
+		link, session := NewFailoverClient(Config{}), &Session{Context: t.Context()}
 		session.txns = txnStream{maxUnsentBytes: minUnsentBytes, wake: make(chan struct{}, 1), pending: map[uint64]chan<- txnResult{}}
 		session.recordReceive()
 		link.current.Store(&sessionSlot{session: session})
@@ -167,7 +167,7 @@ func TestFullQueueAcceptsWriteOfAnotherClient(t *testing.T) {
 
 func TestScansOfOneClientLeaveCallSlotsForOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		link, ctx := NewLink(Config{}), admission.WithClient(t.Context(), admission.NewClient())
+		link, ctx := NewFailoverClient(Config{}), admission.WithClient(t.Context(), admission.NewClient())
 		request := &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), Limit: 1, SortTarget: pb.RangeRequest_VALUE}
 		for range maxForwardedCallCount {
 			go func() { _, _ = link.ForwardUnary(ctx, pb.KV_Range_FullMethodName, request, true, 1<<10) }()

@@ -12,7 +12,7 @@ import (
 // watchDrainTimeout is how long a forwarded watch stream outlives its session, to pass on the server's last responses.
 const watchDrainTimeout = 500 * time.Millisecond
 
-// halfClosingStream is the client's side of a forwarded watch stream with status.RequestEndAtHalfClose.
+// halfClosingStream is the client's side of a forwarded watch stream with rpcmeta.RequestEndAtHalfClose.
 type halfClosingStream struct {
 	grpc.ServerStream
 	sessionEnded, handoverRequested <-chan struct{}

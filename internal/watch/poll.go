@@ -17,17 +17,17 @@ const largeRecentRevisionTurns = 8
 // cost the garbage collector more than they save. See journal/processor-limit.md.
 const minSharingWatcherCount = 8
 
-// turn is a watcher's share of one Poll.
-type turn struct {
+// pollQuota is a watcher's share of one Poll.
+type pollQuota struct {
 	watcher *watcher
 	// At most one of events and blocks is set. large, if set, follows events.
 	events    []*recentEvent
 	blocks    []*block
 	large     *largeRevision
 	sizeBytes int
-	// isCurrent reports that the turn includes the newest event of the feed.
+	// isCurrent reports that the quota includes the newest event of the feed.
 	isCurrent bool
-	// isDeferred reports that the turn leaves a few events to the block of the next interval.
+	// isDeferred reports that the quota leaves a few events to the block of the next interval.
 	isDeferred bool
 	// sharesEncodings reports that the feed has at least minSharingWatcherCount watchers.
 	sharesEncodings bool
@@ -39,17 +39,17 @@ type turn struct {
 // storage, also in the parts of a response, the stream must be closed. An error implies NotifyEnd, and follows responses.
 func (s *Stream) Poll() (responses []wire.WatchResponse, hasMore bool, err error) {
 	revision, hasMore := s.scheduleTurns()
-	for _, turn := range s.turns {
-		if turn.isDeferred {
+	for _, quota := range s.quotas {
+		if quota.isDeferred {
 			s.signalWake()
 		}
-		turn.watcher.catchUp = catchUp{}
-		s.addEvents(turn.watcher, revision, turn.encodeEvents())
-		if turn.large != nil {
-			s.addLargeRevision(turn.watcher, revision, turn.large)
+		quota.watcher.catchUp = catchUp{}
+		s.addEvents(quota.watcher, revision, quota.encodeEvents())
+		if quota.large != nil {
+			s.addLargeRevision(quota.watcher, revision, quota.large)
 		}
 	}
-	clear(s.turns)
+	clear(s.quotas)
 	clear(s.takenEvents)
 	clear(s.takenBlocks)
 	hasAdvanced, err := s.advanceRead()
@@ -71,10 +71,10 @@ func (s *Stream) Poll() (responses []wire.WatchResponse, hasMore bool, err error
 // GetLiveEventCount returns the number of events that the last Poll took from memory, one by one.
 func (s *Stream) GetLiveEventCount() int { return len(s.takenEvents) }
 
-// scheduleTurns fills s.turns from the ready watchers. If hasMore is false, and progress is requested, these
+// scheduleTurns fills s.quotas from the ready watchers. If hasMore is false, and progress is requested, these
 // turns bring every watcher that is not lagging to exactly revision.
 func (s *Stream) scheduleTurns() (revision kv.Revision, hasMore bool) {
-	s.turns, s.takenEvents, s.takenBlocks = s.turns[:0], s.takenEvents[:0], s.takenBlocks[:0]
+	s.quotas, s.takenEvents, s.takenBlocks = s.quotas[:0], s.takenEvents[:0], s.takenBlocks[:0]
 	hub := s.hub
 	hub.mutex.Lock()
 	defer hub.mutex.Unlock()
@@ -89,23 +89,23 @@ func (s *Stream) scheduleTurns() (revision kv.Revision, hasMore bool) {
 			s.laggingWatchers = append(s.laggingWatchers, watcher)
 			continue
 		}
-		turn := watcher.takeTurn()
-		if turn.sizeBytes > 0 && !watcher.format.omitPuts && !watcher.format.omitDeletes {
+		quota := watcher.takeQuota()
+		if quota.sizeBytes > 0 && !watcher.format.omitPuts && !watcher.format.omitDeletes {
 			watcher.resumeRevision = watcher.nextRevision
 		}
-		s.turns = append(s.turns, turn)
-		remainingBytes -= turn.sizeBytes
-		if turn.isCurrent {
+		s.quotas = append(s.quotas, quota)
+		remainingBytes -= quota.sizeBytes
+		if quota.isCurrent {
 			watcher.feed.addIdleWatcher(watcher)
-		} else if !turn.isDeferred {
+		} else if !quota.isDeferred {
 			s.readyWatchers = append(s.readyWatchers, watcher)
 		}
 	}
 	s.readyWatchers = removeFirstWatchers(s.readyWatchers, servedCount)
 	hasMore = len(s.readyWatchers) > 0
-	for _, turn := range s.turns {
-		if turn.isDeferred {
-			s.readyWatchers = append(s.readyWatchers, turn.watcher)
+	for _, quota := range s.quotas {
+		if quota.isDeferred {
+			s.readyWatchers = append(s.readyWatchers, quota.watcher)
 		}
 	}
 	// New blocks count as recent bytes.
@@ -122,7 +122,7 @@ func removeFirstWatchers(queue []*watcher, count int) []*watcher {
 	return queue[count:]
 }
 
-func (t *turn) encodeEvents() mem.BufferSlice {
+func (t *pollQuota) encodeEvents() mem.BufferSlice {
 	format := t.watcher.format
 	// A version is usually its framing and its value. The response header takes one more element.
 	buffersPerEvent := 2
@@ -130,7 +130,7 @@ func (t *turn) encodeEvents() mem.BufferSlice {
 		buffersPerEvent *= 2
 	}
 	buffers := make(mem.BufferSlice, 0, buffersPerEvent*len(t.events)+len(t.blocks)+1)
-	// The capacity keeps the events of a typical turn on the stack.
+	// The capacity keeps the events of a typical quota on the stack.
 	unshared := make([]*kv.Event, 0, 64)
 	for _, event := range t.events {
 		switch {

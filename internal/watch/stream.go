@@ -79,7 +79,7 @@ type Stream struct {
 	read            *storageRead
 
 	// The fields below are scratch space of Poll.
-	turns       []turn
+	quotas      []pollQuota
 	takenEvents []*recentEvent
 	takenBlocks []*block
 }

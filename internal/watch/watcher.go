@@ -106,8 +106,8 @@ func (w *watcher) isLagging() bool {
 		!w.acceptsDeltas && w.nextRevision <= w.feed.lastDeltaRevision
 }
 
-// takeTurn takes events from the feed, which must have them. The caller holds Hub.mutex.
-func (w *watcher) takeTurn() turn {
+// takeQuota takes events from the feed, which must have them. The caller holds Hub.mutex.
+func (w *watcher) takeQuota() pollQuota {
 	if w.format.usesBlocks() {
 		return w.takeBlocks()
 	}
@@ -115,8 +115,10 @@ func (w *watcher) takeTurn() turn {
 }
 
 // takeEvents takes whole revisions from the feed until they reach Config.TurnBytes.
-func (w *watcher) takeEvents() turn {
-	stream, taken := w.stream, turn{watcher: w, isCurrent: true, sharesEncodings: w.feed.watcherCount >= minSharingWatcherCount}
+func (w *watcher) takeEvents() pollQuota {
+	stream, taken := w.stream, pollQuota{
+		watcher: w, isCurrent: true, sharesEncodings: w.feed.watcherCount >= minSharingWatcherCount,
+	}
 	events, turnBytes := w.feed.getEventsFrom(w.nextRevision), stream.hub.config.TurnBytes
 	revisionStartIndex := 0
 	for index, event := range events {
@@ -138,8 +140,8 @@ func (w *watcher) takeEvents() turn {
 }
 
 // takeBlocks is takeEvents for a stream that uses blocks.
-func (w *watcher) takeBlocks() turn {
-	stream, taken := w.stream, turn{watcher: w}
+func (w *watcher) takeBlocks() pollQuota {
+	stream, taken := w.stream, pollQuota{watcher: w}
 	firstIndex := len(stream.takenBlocks)
 	events, lastEventCount := w.feed.getEventsFrom(w.nextRevision), 0
 	for len(events) > 0 && taken.sizeBytes < stream.hub.getMaxBlockBytes() {

@@ -34,12 +34,6 @@ const (
 	minSearchSubscriberCount = 32
 )
 
-// These keys of the request metadata announce the formats that a client of WatchBatches decodes.
-const (
-	AcceptsZstdKey = "accepts-zstd-blocks"
-	AcceptsLZ4Key  = "accepts-lz4-blocks"
-)
-
 // maxBlockPrefixBytes bounds the tag, length and format byte before a block's data.
 const maxBlockPrefixBytes = 8
 

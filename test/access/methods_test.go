@@ -24,9 +24,9 @@ import (
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/api/lockpb"
 	"github.com/voskar-cloud/revstore/internal/auth"
-	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/test/internal/processtest"
 )
 
@@ -43,7 +43,7 @@ func (f *fixture) listDeniedCallers() map[string]deniedCaller {
 	tenant := f.newTokenCaller("tenant")
 	rootToken := f.newTokenCaller("root").metadata.Get(rpctypes.TokenFieldNameGRPC)[0]
 	forgedToken := strings.Repeat("A", 21) + rootToken[21:]
-	namedRoot := metadata.Pairs(grpcserver.CallerKey, auth.Credentials{CertificateName: "root"}.Encode())
+	namedRoot := metadata.Pairs(rpcmeta.CallerKey, auth.Credentials{CertificateName: "root"}.Encode())
 	callers := map[string]deniedCaller{
 		"token": {tenant, "permission denied", true, true},
 		"naming root": {

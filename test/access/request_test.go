@@ -25,9 +25,8 @@ import (
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/api/lockpb"
-	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
-	"github.com/voskar-cloud/revstore/internal/wire"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 // scope says what the requests of buildKeyRequests refer to.
@@ -167,7 +166,7 @@ var errNoRoute = errors.New("the path does not have the method")
 
 func (f *fixture) newGRPCSender(url string, from caller) sender {
 	ctx, connection := f.dialServer(url, from)
-	ctx = metadata.AppendToOutgoingContext(ctx, wire.AcceptsZstdKey, "true", grpcserver.LinkKey, grpcserver.ClientLink)
+	ctx = metadata.AppendToOutgoingContext(ctx, rpcmeta.AcceptsZstdKey, "true", rpcmeta.LinkKey, rpcmeta.ClientLink)
 	return func(method string, request proto.Message) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/seed"
-	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 func TestRescueOfFullDiskHoldsAcknowledgedWrite(t *testing.T) {
@@ -24,7 +24,7 @@ func TestRescueOfFullDiskHoldsAcknowledgedWrite(t *testing.T) {
 	require.NoError(t, err)
 	leader.kill()
 
-	stream, err := survivor.SnapshotWithVersion(status.AllowWithoutQuorum(c.ctx))
+	stream, err := survivor.SnapshotWithVersion(rpcmeta.AllowWithoutQuorum(c.ctx))
 	require.NoError(t, err)
 	content, err := io.ReadAll(stream.Snapshot)
 	require.NoError(t, err)
@@ -53,7 +53,7 @@ func TestRescueAfterLostMajorityHoldsAcknowledgedWrite(t *testing.T) {
 		}
 	}
 
-	stream, err := survivor.SnapshotWithVersion(status.AllowWithoutQuorum(c.ctx))
+	stream, err := survivor.SnapshotWithVersion(rpcmeta.AllowWithoutQuorum(c.ctx))
 	require.NoError(t, err)
 	content, err := io.ReadAll(stream.Snapshot)
 	require.NoError(t, err)

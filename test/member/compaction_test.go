@@ -72,7 +72,7 @@ func TestCompactHidesRevisionsFromTheEtcdAPIOnly(t *testing.T) {
 	_, err = direct.Compact(c.Context, 5)
 	require.NoError(t, err)
 	for _, client := range []*clientv3.Client{proxied, direct, c.NewClient(c.Members[2]), addProxy(proxied.Endpoints()...)} {
-		// A default read makes the server current for the local ones.
+		// A linearizable read makes the server current for the local ones.
 		_, err = client.Get(c.Context, "/test/00000001", clientv3.WithRev(4))
 		require.ErrorIs(t, err, rpctypes.ErrCompacted)
 		c.requireOldestVisible(client, 5)

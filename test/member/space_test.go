@@ -200,7 +200,7 @@ func TestDisksFilledByAnotherProgramRefuseWritesUntilFreed(t *testing.T) {
 	freeSecond := fillDisk(t, second, 0)
 	cluster.writeUntilNoSpace(cluster.Members[2])
 	cluster.RequireAcknowledgedWrites(cluster.Members[2])
-	// A member that cannot write has fallen behind, and must pass default reads on to the others.
+	// A member that cannot write has fallen behind, and must pass linearizable reads on to the others.
 	balanced := cluster.NewClient()
 	for range 2 * len(cluster.Members) {
 		_, err := balanced.Get(cluster.Context, "key")

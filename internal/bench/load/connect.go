@@ -33,7 +33,7 @@ func (s *Session) getWriters(key []byte) caller {
 func (s *Session) openWriters(connCount int) (caller, error) {
 	config := &s.config
 	if config.Client == StockClient {
-		return s.newStockPool(connCount)
+		return s.newClientv3Pool(connCount)
 	}
 	var endpoints []string
 	for _, route := range config.Routes {
@@ -85,7 +85,7 @@ func (s *Session) openStormClients() error {
 
 // shareClient makes a stream of StockClient use the client of writers with the given index.
 func (w *watcher) shareClient(writers caller, index int) {
-	if pool, isStock := writers.(*stockPool); isStock && w.session.config.sharesEndpoints() {
+	if pool, isStock := writers.(*clientv3Pool); isStock && w.session.config.sharesEndpoints() {
 		w.sharedClient = pool.clients[index%len(pool.clients)]
 	}
 }
@@ -96,7 +96,7 @@ func (s *Session) startWatcher(w *watcher, hasLists bool) (err error) {
 	case w.sharedPool != nil:
 		w.lists = w.sharedPool
 	default:
-		if w.route.Proxy == nil { // etcd's learners refuse default reads.
+		if w.route.Proxy == nil { // etcd's learners refuse linearizable reads.
 			endpoints = w.route.WriteEndpoints
 		}
 		options := rpc.Options{TLS: w.route.WatchTLS, AcceptsGzip: s.config.AcceptsGzip}

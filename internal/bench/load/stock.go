@@ -18,8 +18,8 @@ import (
 	"github.com/voskar-cloud/revstore/internal/bench/target"
 )
 
-// stockPool sends calls round-robin through unmodified clientv3 clients, each call on its own goroutine.
-type stockPool struct {
+// clientv3Pool sends calls round-robin through unmodified clientv3 clients, each call on its own goroutine.
+type clientv3Pool struct {
 	session   *Session
 	clients   []*client.Client // Client i uses route i modulo their count.
 	nextIndex atomic.Uint64
@@ -53,9 +53,9 @@ func withByteCounter(receivedBytes *atomic.Int64) grpc.DialOption {
 	})
 }
 
-// newStockPool returns a pool whose clients close when the session ends.
-func (s *Session) newStockPool(clientCount int) (*stockPool, error) {
-	pool := &stockPool{session: s, endpoints: map[string]string{}}
+// newClientv3Pool returns a pool whose clients close when the session ends.
+func (s *Session) newClientv3Pool(clientCount int) (*clientv3Pool, error) {
+	pool := &clientv3Pool{session: s, endpoints: map[string]string{}}
 	for index := range clientCount {
 		route := s.config.getRoute(index)
 		connection, err := target.NewClient(route.WriteEndpoints, route.WriteTLS, withByteCounter(&s.writerReceivedBytes))
@@ -73,7 +73,9 @@ func (s *Session) newStockPool(clientCount int) (*stockPool, error) {
 }
 
 // StartCall implements caller for a Txn or a Range.
-func (p *stockPool) StartCall(method string, request rpc.Message, handleEnd func(endpoint string, response []byte, err error)) error {
+func (p *clientv3Pool) StartCall(
+	method string, request rpc.Message, handleEnd func(endpoint string, response []byte, err error),
+) error {
 	connection := p.clients[p.nextIndex.Add(1)%uint64(len(p.clients))]
 	go func() {
 		var server peer.Peer
@@ -88,7 +90,9 @@ func (p *stockPool) StartCall(method string, request rpc.Message, handleEnd func
 }
 
 // sendRequest makes the call that clientv3.KV makes after it has built request.
-func (p *stockPool) sendRequest(remote pb.KVClient, method string, request rpc.Message, server *peer.Peer) (encoded []byte, err error) {
+func (p *clientv3Pool) sendRequest(
+	remote pb.KVClient, method string, request rpc.Message, server *peer.Peer,
+) (encoded []byte, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), p.session.config.RequestTimeout)
 	defer cancel()
 	options := []grpc.CallOption{grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.Peer(server)}

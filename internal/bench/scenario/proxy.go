@@ -22,7 +22,7 @@ import (
 // probeWarmup gives a proxy the time to load the range of a latency probe.
 const probeWarmup = 500 * time.Millisecond
 
-// getHeader returns the header of a default read from endpoint.
+// getHeader returns the header of a linearizable read from endpoint.
 func getHeader(ctx context.Context, endpoint string, tlsConfig *tls.Config) (*pb.ResponseHeader, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -82,7 +82,7 @@ func (o *outage) newFaultAction(isLeader bool, fault func(*localcluster.Member) 
 	}
 }
 
-// newReturnStep calls start and measures the time until the member answers a default read.
+// newReturnStep calls start and measures the time until the member answers a linearizable read.
 func (o *outage) newReturnStep(name string, start func(context.Context) error) load.Step {
 	return o.newActionStep(name, func(ctx context.Context, measurements load.Measurements) error {
 		o.recordFaultedNode(measurements)
@@ -90,7 +90,7 @@ func (o *outage) newReturnStep(name string, start func(context.Context) error) l
 			if err := start(ctx); err != nil {
 				return err
 			}
-			return o.target.WaitForDefaultRead(ctx, o.member)
+			return o.target.WaitForLinearizableRead(ctx, o.member)
 		})
 	})
 }

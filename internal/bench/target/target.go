@@ -151,7 +151,7 @@ func (t *Target) startCluster(ctx context.Context) (err error) {
 	for range t.config.ReplicaCount {
 		member, err := t.Cluster.AddMember(ctx, true)
 		if err == nil {
-			err = t.WaitForDefaultRead(ctx, member)
+			err = t.WaitForLinearizableRead(ctx, member)
 		}
 		if err != nil {
 			return fmt.Errorf("add replica: %w", err)
@@ -234,8 +234,8 @@ func NewClient(endpoints []string, tlsConfig *tls.Config, options ...grpc.DialOp
 	})
 }
 
-// WaitForDefaultRead returns when member answers a linearizable read from its own data, or has exited.
-func (t *Target) WaitForDefaultRead(ctx context.Context, member *localcluster.Member) error {
+// WaitForLinearizableRead returns when member answers a linearizable read from its own data, or has exited.
+func (t *Target) WaitForLinearizableRead(ctx context.Context, member *localcluster.Member) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if process := member.GetProcess(); process != nil {
@@ -257,7 +257,7 @@ func (t *Target) WaitForDefaultRead(ctx context.Context, member *localcluster.Me
 			return err
 		}
 		if err := rpc.Sleep(ctx, 10*time.Millisecond); err != nil {
-			return fmt.Errorf("wait for a default read on %s: %w", member.Name, err)
+			return fmt.Errorf("wait for a linearizable read on %s: %w", member.Name, err)
 		}
 	}
 }

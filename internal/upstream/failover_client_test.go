@@ -12,7 +12,7 @@ import (
 
 func TestEndpointThatHasJustFailedFollowsThoseThatWereLate(t *testing.T) {
 	late, refusing := url.URL{Host: "late"}, url.URL{Host: "refusing"}
-	link := NewLink(Config{ListEndpoints: func() []url.URL { return []url.URL{late, refusing} }})
+	link := NewFailoverClient(Config{ListEndpoints: func() []url.URL { return []url.URL{late, refusing} }})
 	orderAfterFailure := func(endpoint url.URL, cause error) []url.URL {
 		ctx, cancel := context.WithCancelCause(t.Context())
 		cancel(cause)

@@ -9,9 +9,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/metadata"
 
-	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -22,14 +21,15 @@ const (
 	standbyIdleTimeout    = 10 * time.Second
 )
 
-// Standby runs a Link only while calls need it. A member uses it to reach the others while it cannot serve.
-type Standby struct {
+// PeerForwarder runs a FailoverClient only while calls need it. A member uses it to reach the others while it cannot
+// serve.
+type PeerForwarder struct {
 	// Config must have no Registerer, because it configures many links.
 	Config Config
 
 	mutex sync.Mutex
 	// link is nil while it is stopped. connecting ends standbyConnectTimeout after its start.
-	link       *Link
+	link       *FailoverClient
 	connecting context.Context
 	stopLink   func()
 	// userCount counts the last user until standbyIdleTimeout after its release.
@@ -39,30 +39,36 @@ type Standby struct {
 	relay *watchRelay
 }
 
-// ForwardUnary is that method of Link.
-func (s *Standby) ForwardUnary(ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int) (response mem.BufferSlice, err error) {
-	err = s.useLink(ctx, func(link *Link) (err error) {
+// ForwardUnary is that method of FailoverClient.
+func (s *PeerForwarder) ForwardUnary(
+	ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int,
+) (response mem.BufferSlice, err error) {
+	err = s.useLink(ctx, func(link *FailoverClient) (err error) {
 		response, err = link.ForwardUnary(ctx, method, request, isIdempotent, maxResponseBytes)
 		return err
 	})
 	return response, err
 }
 
-// ForwardRangeStream is that method of Link.
-func (s *Standby) ForwardRangeStream(request *pb.RangeRequest, order status.ReadOrder, client pb.KV_RangeStreamServer) error {
-	return s.useLink(client.Context(), func(link *Link) error { return link.ForwardRangeStream(request, order, client) })
+// ForwardRangeStream is that method of FailoverClient.
+func (s *PeerForwarder) ForwardRangeStream(
+	request *pb.RangeRequest, order status.ReadOrder, client pb.KV_RangeStreamServer,
+) error {
+	return s.useLink(
+		client.Context(), func(link *FailoverClient) error { return link.ForwardRangeStream(request, order, client) },
+	)
 }
 
-// IsQueuedCallExpired is that method of Link.
-func (s *Standby) IsQueuedCallExpired(startTime time.Time) bool {
+// IsQueuedCallExpired is that method of FailoverClient.
+func (s *PeerForwarder) IsQueuedCallExpired(startTime time.Time) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.link != nil && s.link.IsQueuedCallExpired(startTime)
 }
 
-// ForwardStream is that method of Link.
-func (s *Standby) ForwardStream(method string, client grpc.ServerStream) error {
-	return s.useLink(client.Context(), func(link *Link) error {
+// ForwardStream is that method of FailoverClient.
+func (s *PeerForwarder) ForwardStream(method string, client grpc.ServerStream) error {
+	return s.useLink(client.Context(), func(link *FailoverClient) error {
 		if isWatchMethod(method) {
 			return s.forwardWatch(link, method, client)
 		}
@@ -71,20 +77,22 @@ func (s *Standby) ForwardStream(method string, client grpc.ServerStream) error {
 }
 
 // forwardWatch relays the stream to the server of the current session, and ends it with that session.
-func (s *Standby) forwardWatch(link *Link, method string, client grpc.ServerStream) error {
-	ctx, cancel := context.WithCancelCause(status.RequestEndAtHalfClose(link.newOutgoingContext(client.Context())))
+func (s *PeerForwarder) forwardWatch(link *FailoverClient, method string, client grpc.ServerStream) error {
+	ctx, cancel := context.WithCancelCause(rpcmeta.RequestEndAtHalfClose(link.newOutgoingContext(client.Context())))
 	defer cancel(nil)
 	session, err := link.acquireSession(ctx)
 	if err != nil {
 		return err
 	}
-	defer context.AfterFunc(session.Context, func() { time.AfterFunc(watchDrainTimeout, func() { cancel(errSessionEnded) }) })()
+	defer context.AfterFunc(
+		session.Context, func() { time.AfterFunc(watchDrainTimeout, func() { cancel(errSessionEnded) }) },
+	)()
 	return s.relay.relayWatch(ctx, []url.URL{session.endpoint}, method, newHalfClosingStream(client, session))
 }
 
 // useLink returns status.ErrWriteNotSent if no session is open, or if another member has already forwarded the call.
-func (s *Standby) useLink(ctx context.Context, forward func(*Link) error) error {
-	if len(metadata.ValueFromIncomingContext(ctx, grpcserver.ForwardedKey)) > 0 {
+func (s *PeerForwarder) useLink(ctx context.Context, forward func(*FailoverClient) error) error {
+	if rpcmeta.HasKey(ctx, rpcmeta.ForwardedKey) {
 		return status.ErrWriteNotSent
 	}
 	link, connecting := s.acquireLink()
@@ -101,7 +109,7 @@ func (s *Standby) useLink(ctx context.Context, forward func(*Link) error) error 
 }
 
 // acquireLink returns nil after Close. Otherwise the caller must call releaseLink.
-func (s *Standby) acquireLink() (link *Link, connecting context.Context) {
+func (s *PeerForwarder) acquireLink() (link *FailoverClient, connecting context.Context) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
@@ -115,17 +123,17 @@ func (s *Standby) acquireLink() (link *Link, connecting context.Context) {
 }
 
 // isDisconnected is false while the link is stopped, and for standbyConnectTimeout after its start.
-func (s *Standby) isDisconnected() bool {
+func (s *PeerForwarder) isDisconnected() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.link != nil && s.connecting.Err() != nil && s.link.cannotRenewLeases()
 }
 
 // startLink requires s.mutex.
-func (s *Standby) startLink() {
+func (s *PeerForwarder) startLink() {
 	ctx, cancel := context.WithCancel(context.Background())
 	connecting, cancelConnecting := context.WithTimeout(ctx, standbyConnectTimeout)
-	s.link, s.connecting = NewLink(s.Config), connecting
+	s.link, s.connecting = NewFailoverClient(s.Config), connecting
 	s.link.marksCalls = true
 	if s.relay == nil {
 		s.relay = newWatchRelay(streamWindowBytes, s.Config.dialEndpoint)
@@ -136,7 +144,7 @@ func (s *Standby) startLink() {
 		s.link = nil
 		s.relay.transport.CloseIdleConnections()
 	}
-	go func(link *Link) {
+	go func(link *FailoverClient) {
 		// Peers of another cluster are no reason to give up: the member decides what to do about them.
 		for ctx.Err() == nil {
 			_ = link.Run(ctx)
@@ -145,7 +153,7 @@ func (s *Standby) startLink() {
 	}(s.link)
 }
 
-func (s *Standby) releaseLink() {
+func (s *PeerForwarder) releaseLink() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.userCount > 1 {
@@ -163,7 +171,7 @@ func (s *Standby) releaseLink() {
 }
 
 // Close ends the link and its calls, and refuses later calls.
-func (s *Standby) Close() {
+func (s *PeerForwarder) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true

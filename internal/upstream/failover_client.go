@@ -39,7 +39,7 @@ const (
 // ErrClusterReplaced reports that most endpoints now belong to another cluster, as after a restore from a backup.
 var ErrClusterReplaced = errors.New("the endpoints belong to a new cluster")
 
-// Config configures a Link. GetTLSConfig is required only for https endpoints, and Registerer is optional.
+// Config configures a FailoverClient. GetTLSConfig is required only for https endpoints, and Registerer is optional.
 type Config struct {
 	ListEndpoints func() []url.URL
 	GetTLSConfig  func() *tls.Config
@@ -47,9 +47,9 @@ type Config struct {
 	Dial func(ctx context.Context, endpoint url.URL) (net.Conn, error)
 	// ClusterID, if zero, becomes that of most endpoints.
 	ClusterID uint64
-	// Probation is the least time for which the preferred endpoint must answer before the link returns to it. With zero, a
-	// link changes its endpoint only after a failure, or if its server is slow.
-	Probation time.Duration
+	// FailbackDelay is the least time for which the preferred endpoint must answer before the link returns to it. With
+	// zero, a link changes its endpoint only after a failure, or if its server is slow.
+	FailbackDelay time.Duration
 	// MaxUnsentBytes raises the limit on the commands of ExecuteTxn that wait for a congested connection.
 	MaxUnsentBytes int
 	// Login, if set, identifies the link in place of its certificate.
@@ -62,21 +62,23 @@ type Config struct {
 	acceptsForwardedHeartbeats bool
 }
 
-// Link keeps a session with one of the endpoints.
-type Link struct {
+// FailoverClient keeps a session with one of the endpoints.
+type FailoverClient struct {
 	// id is this link's element of deltapb.ServerState.ProxyPath.
 	id string
-	// marksCalls adds grpcserver.ForwardedKey to the forwarded calls.
+	// marksCalls adds rpcmeta.ForwardedKey to the forwarded calls.
 	marksCalls   bool
 	config       Config
 	current      atomic.Pointer[sessionSlot]
 	connectError atomic.Pointer[error]
 	preference   int
-	// leaderTime is the monotonic time of the last byte from a current session with a leader, or of the link's creation.
+	// leaderTime is the monotonic time of the last byte from a current session with a leader, or of the link's
+	// creation.
 	leaderTime atomic.Int64
 	// quorumTime is the last leaderTime at which reachesLeader was true, or the time of the link's creation.
 	quorumTime atomic.Int64
-	// lateEndpoints holds those whose session has ended since the first errRenewalLate, the most recent last. Only Run uses it.
+	// lateEndpoints holds those whose session has ended since the first errRenewalLate, the most recent last. Only Run
+	// uses it.
 	lateEndpoints []url.URL
 	// callSlots lets the clients take turns in forwarding unary calls.
 	callSlots                                *admission.FairSemaphore
@@ -89,14 +91,15 @@ type sessionSlot struct {
 	replaced chan struct{}
 }
 
-// NewLink returns a link that connects while Run runs.
-func NewLink(config Config) *Link {
-	link := &Link{config: config, preference: rand.Int(), sessionCount: promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
+// NewFailoverClient returns a link that connects while Run runs.
+func NewFailoverClient(config Config) *FailoverClient {
+	link := &FailoverClient{config: config, preference: rand.Int(), sessionCount: promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "revstore_upstream_sessions_total", Help: "Times that an upstream server was selected.",
 	})}
 	link.id = string(binary.LittleEndian.AppendUint64(nil, rand.Uint64()))
 	link.returnCount = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
-		Name: "revstore_upstream_returns_total", Help: "Times that a working upstream server was left for the preferred one.",
+		Name: "revstore_upstream_returns_total",
+		Help: "Times that a working upstream server was left for the preferred one.",
 	})
 	link.receivedBytes = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "revstore_upstream_received_bytes_total", Help: "Bytes read from the connections to upstream servers.",
@@ -109,7 +112,7 @@ func NewLink(config Config) *Link {
 }
 
 // Run replaces failed sessions. It returns ErrClusterReplaced, or the error of ctx.
-func (l *Link) Run(ctx context.Context) error {
+func (l *FailoverClient) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	failureLog := rate.Sometimes{Interval: failureLogInterval}
@@ -140,16 +143,21 @@ func (l *Link) Run(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-func (l *Link) replaceSession(next *Session) {
+func (l *FailoverClient) replaceSession(next *Session) {
 	previous := l.current.Swap(&sessionSlot{session: next, replaced: make(chan struct{})})
 	close(previous.replaced)
 	logger := l.config.Logger
 	if previous.session != nil {
 		previous.session.endSession(errors.New("it has no leader, or does not reach it"))
-		logger = logger.With("previous", previous.session.endpoint.String(), "cause", context.Cause(previous.session.Context))
+		logger = logger.With(
+			"previous", previous.session.endpoint.String(), "cause", context.Cause(previous.session.Context),
+		)
 	}
 	l.sessionCount.Inc()
-	logger.Info("selected an upstream endpoint", "endpoint", next.endpoint.String(), "cluster", types.ID(l.config.ClusterID).String())
+	logger.Info(
+		"selected an upstream endpoint", "endpoint", next.endpoint.String(), "cluster",
+		types.ID(l.config.ClusterID).String(),
+	)
 }
 
 // waitForFailure returns when session has ended, or could not serve at two consecutive checks, or stop is closed.
@@ -178,12 +186,13 @@ type attempt struct {
 
 // selectSession returns the first session whose server has a leader. Unless previous is open, it falls back to any
 // session of the cluster. Only a server that confirms a barrier replaces a stalled one, since all may be slow.
-func (l *Link) selectSession(ctx context.Context, previous *Session) (selected *Session, err error) {
+func (l *FailoverClient) selectSession(ctx context.Context, previous *Session) (selected *Session, err error) {
 	endpoints := l.orderEndpoints(previous)
 	attempts, done := make(chan attempt), make(chan struct{})
 	defer close(done)
 	foreignCounts := map[uint64]int{}
-	// Proxies with a backlog confirm no barrier in time, but forward calls. Once previous ends, none may be rejected for that.
+	// Proxies with a backlog confirm no barrier in time, but forward calls. Once previous ends, none may be rejected
+	// for that.
 	var previousEnded <-chan struct{}
 	if previous.hasLeader() && previous.isProxy() {
 		previousEnded = previous.Context.Done()
@@ -208,7 +217,10 @@ func (l *Link) selectSession(ctx context.Context, previous *Session) (selected *
 		}
 		switch clusterID := result.session.getClusterID(); {
 		case l.config.ClusterID != 0 && clusterID != l.config.ClusterID:
-			err = errors.Join(err, fmt.Errorf("%s: cluster is %s, expected %s", &result.session.endpoint, types.ID(clusterID), types.ID(l.config.ClusterID)))
+			err = errors.Join(err, fmt.Errorf(
+				"%s: cluster is %s, expected %s", &result.session.endpoint, types.ID(clusterID),
+				types.ID(l.config.ClusterID),
+			))
 			foreignCounts[clusterID]++
 			if foreignCounts[clusterID] == len(endpoints)/2+1 {
 				err = errors.Join(ErrClusterReplaced, err)
@@ -225,7 +237,10 @@ func (l *Link) selectSession(ctx context.Context, previous *Session) (selected *
 }
 
 // runAttempt opens a session, and ends it unless it is *selected when done is closed.
-func (l *Link) runAttempt(ctx context.Context, endpoint url.URL, needsBarrier bool, attempts chan<- attempt, done <-chan struct{}, selected **Session) {
+func (l *FailoverClient) runAttempt(
+	ctx context.Context, endpoint url.URL, needsBarrier bool, attempts chan<- attempt, done <-chan struct{},
+	selected **Session,
+) {
 	session, err := l.openSession(ctx, endpoint)
 	if err == nil && needsBarrier {
 		err = session.waitForFirstBarrier()
@@ -245,7 +260,7 @@ func (l *Link) runAttempt(ctx context.Context, endpoint url.URL, needsBarrier bo
 
 // orderEndpoints spreads links over the servers. It starts a new link with the preferred endpoint, and otherwise leaves
 // the server that has just failed for last, followed only by l.lateEndpoints.
-func (l *Link) orderEndpoints(previous *Session) []url.URL {
+func (l *FailoverClient) orderEndpoints(previous *Session) []url.URL {
 	listed := l.config.ListEndpoints()
 	endpoints := slices.Clone(listed)
 	rand.Shuffle(len(endpoints), func(a, b int) { endpoints[a], endpoints[b] = endpoints[b], endpoints[a] })
@@ -258,7 +273,9 @@ func (l *Link) orderEndpoints(previous *Session) []url.URL {
 	}
 	endpoints = slices.Concat(endpoints[firstIndex:], endpoints[:firstIndex])
 	if previous != nil && (len(l.lateEndpoints) > 0 || errors.Is(context.Cause(previous.Context), errRenewalLate)) {
-		l.lateEndpoints = slices.DeleteFunc(l.lateEndpoints, func(endpoint url.URL) bool { return endpoint == previous.endpoint })
+		l.lateEndpoints = slices.DeleteFunc(
+			l.lateEndpoints, func(endpoint url.URL) bool { return endpoint == previous.endpoint },
+		)
 		l.lateEndpoints = append(l.lateEndpoints, previous.endpoint)
 	}
 	slices.SortStableFunc(endpoints, func(a, b url.URL) int {
@@ -268,7 +285,7 @@ func (l *Link) orderEndpoints(previous *Session) []url.URL {
 }
 
 // WaitForSession returns an open session, or the error of ctx.
-func (l *Link) WaitForSession(ctx context.Context) (*Session, error) {
+func (l *FailoverClient) WaitForSession(ctx context.Context) (*Session, error) {
 	for {
 		slot := l.current.Load()
 		if slot.session.isOpen() {
@@ -283,17 +300,17 @@ func (l *Link) WaitForSession(ctx context.Context) (*Session, error) {
 }
 
 // IsServerIntermediate reports whether the last heartbeat of the open session had is_intermediate.
-func (l *Link) IsServerIntermediate() bool {
+func (l *FailoverClient) IsServerIntermediate() bool {
 	session := l.current.Load().session
 	return session.isOpen() && session.isIntermediate.Load()
 }
 
 // GetConnectError returns the cause of the last failure to reach any endpoint, or nil.
-func (l *Link) GetConnectError() error { return *cmp.Or(l.connectError.Load(), new(error)) }
+func (l *FailoverClient) GetConnectError() error { return *cmp.Or(l.connectError.Load(), new(error)) }
 
 // GetStatus describes the member behind the newest session. It has no leader while no session is open, and is not
 // serving before the first.
-func (l *Link) GetStatus() status.Status {
+func (l *FailoverClient) GetStatus() status.Status {
 	session := l.current.Load().session
 	if session == nil {
 		return status.Status{}

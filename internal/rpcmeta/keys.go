@@ -1,0 +1,46 @@
+// Package rpcmeta declares the gRPC metadata with which revstore extends the etcd API, and sets and reads it.
+package rpcmeta
+
+// Keys that a relay or the gateway adds to a call.
+const (
+	// CallerKey is the metadata to which each relay of a call appends the encoded auth.Credentials of its own client.
+	CallerKey = "revstore-caller"
+	// ForwardedForKey is the metadata to which each relay of an audited call appends the address of its client.
+	ForwardedForKey = "revstore-forwarded-for-bin"
+	// ForwardedKey marks a call that another member has forwarded. Its value identifies that member's client.
+	ForwardedKey = "revstore-forwarded"
+	// SharedConnectionKey marks a call whose connection also carries the calls of other clients, as a proxy's does.
+	SharedConnectionKey = "revstore-shared-connection"
+	// RenewalHeartbeatKey marks a Delta.Subscribe call that only monitors a connection for lease renewals.
+	RenewalHeartbeatKey = "revstore-renewal-heartbeat"
+	// RepeatedRenewalKey marks a stream on which a proxy sends the second copies of renewals.
+	RepeatedRenewalKey = "revstore-repeated-renewals"
+	// GatewayClientKey identifies the HTTP connection of a call of the JSON gateway.
+	GatewayClientKey = "revstore-gateway-client"
+	// GatewayCallKey identifies the HTTP request of a unary call of the JSON gateway.
+	GatewayCallKey = "revstore-gateway-call"
+)
+
+// LinkKey is the metadata of every call of an upstream.FailoverClient. Its value is ProxyLink or ClientLink.
+const (
+	LinkKey    = "revstore-link"
+	ProxyLink  = "proxy"
+	ClientLink = "client"
+)
+
+// These keys announce the formats that a client of WatchBatches decodes.
+const (
+	AcceptsZstdKey = "accepts-zstd-blocks"
+	AcceptsLZ4Key  = "accepts-lz4-blocks"
+)
+
+// BuildKey is the header of a Status response that holds the server's version.
+const BuildKey = "revstore-build"
+
+const (
+	requestsAuditKey   = "revstore-audit"
+	endsAtHalfCloseKey = "revstore-ends-at-half-close"
+	readsHistoryKey    = "revstore-history"
+	reasonKey          = "revstore-reason-bin"
+	withoutQuorumKey   = "revstore-backup-without-quorum"
+)
