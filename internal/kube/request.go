@@ -33,6 +33,9 @@ type Request struct {
 	OverwriteRecreated bool
 	// SkipConflicts leaves a name to the live object that holds it.
 	SkipConflicts bool
+	// ThroughAPI plans writes that are sent to the API server, which encrypts them, and which gives each created object
+	// another UID and no status. Step.NewUID stands for that UID.
+	ThroughAPI bool
 }
 
 // OmitsDependents ignores ObjectOnly in an undo, whose OnlyKeys already omits all dependents that a recreated owner

@@ -47,6 +47,9 @@ func (o *connectionOptions) listEndpoints() []string {
 
 // openConnection sets a.client and a.store.
 func (a *app) openConnection(ctx context.Context) (err error) {
+	if a.gateway != nil {
+		return a.connectGateway(ctx)
+	}
 	endpoints := a.connection.listEndpoints()
 	if len(endpoints) == 0 {
 		return errors.New("--endpoints is empty, expected at least one HOST:PORT")

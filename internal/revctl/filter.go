@@ -32,6 +32,9 @@ func (a *app) resolveTarget(ctx context.Context, flags targetFlags, arguments []
 		selected = &target{Selection: kube.Selection{Keys: client.SelectPrefix(a.store.Prefix)}}
 	default:
 		selected, err = a.resolveScope(ctx, flags, arguments)
+		if err == nil && a.gateway != nil {
+			err = a.checkGatewayTarget(ctx, selected)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -127,7 +130,7 @@ func (a *app) addWrittenKeys(ctx context.Context, filter *kube.Filter, keys clie
 			}
 			key := string(version.GetKey())
 			filter.OnlyKeys[key] = true
-			if version.GetRestoredFrom() != 0 {
+			if version.GetRestoredFrom() != 0 || a.gateway != nil { // The plugin's writes are ordinary ones.
 				filter.RestoreRevisions[key] = max(filter.RestoreRevisions[key], version.GetRevision())
 			}
 		}

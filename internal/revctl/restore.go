@@ -135,7 +135,7 @@ func (a *app) runRestore(ctx context.Context, options restoreOptions, arguments 
 		return fmt.Errorf("plan the restore: %w", err)
 	}
 	options.request.Selection, options.request.Filter, options.request.CopyUndecodable = selected.Selection, selected.filter, options.isRaw
-	options.request.SkipConflicts = options.skipsConflicts
+	options.request.SkipConflicts, options.request.ThroughAPI = options.skipsConflicts, a.gateway != nil
 	options.request.Includes, err = a.resolveIncludes(ctx, selected, options.includes, options.target.namespace)
 	if err != nil {
 		return err
@@ -152,6 +152,10 @@ func (a *app) runRestore(ctx context.Context, options restoreOptions, arguments 
 		plan = &apply.Plan{SourceRevision: options.request.Revision}
 	case err != nil:
 		return fmt.Errorf("plan the restore: %w", err)
+	case a.gateway != nil:
+		if err := a.checkGatewayPlan(ctx, plan); err != nil {
+			return err
+		}
 	}
 	return a.restoreObjects(ctx, selected, options, plan)
 }
@@ -246,6 +250,9 @@ func (a *app) printRetryNote(options restoreOptions, writtenCount int, err error
 	case errors.Is(err, apply.ErrNeedsBatches):
 		a.printNote("With --in-batches, the same command writes the plan in several batches, and can be repeated if it is interrupted.")
 	case writtenCount == 0 && (errors.Is(err, client.ErrConflict) || errors.Is(err, rpctypes.ErrCompacted) || status.Code(err) == codes.FailedPrecondition):
+	case a.gateway != nil:
+		a.printNote("The writes may be incomplete, and \"%s changes\" lists them. "+
+			"The same command with --skip-conflicts plans the remainder.", pluginName)
 	case options.request.Undelete:
 		a.printNote("The undelete may be incomplete. The same command plans and writes the remainder.")
 	default:
@@ -271,6 +278,10 @@ func (a *app) restoreObjects(ctx context.Context, selected *target, options rest
 	writtenCount, applyPlan := 0, plan.Apply
 	if options.usesBatches {
 		applyPlan = plan.ApplyInBatches
+	} else if a.gateway != nil {
+		applyPlan = func(ctx context.Context, reportProgress func(apply.Progress)) error {
+			return a.gateway.ApplyPlan(ctx, plan, reportProgress)
+		}
 	}
 	applyErr := applyPlan(ctx, func(progress apply.Progress) {
 		a.reportEndedLeases(report, progress.Response)

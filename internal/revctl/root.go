@@ -47,17 +47,26 @@ type app struct {
 	store  *scan.Store
 	// backup is nil without --from-backup.
 	backup *backupServer
+
+	// gateway and namespace are set only in the kubectl plugin.
+	gateway   Gateway
+	namespace string
 }
 
 // Run executes the command line in arguments, which excludes the program name, and returns the exit code.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	a := &app{stdin: stdin, stdout: stdout, stderr: stderr}
-	root := a.newRootCommand()
+	return a.executeCommand(ctx, a.newRootCommand(), arguments)
+}
+
+func (a *app) executeCommand(ctx context.Context, root *cobra.Command, arguments []string) int {
 	root.SetArgs(arguments)
-	root.SetOut(stdout)
-	root.SetErr(stderr)
+	root.SetOut(a.stdout)
+	root.SetErr(a.stderr)
 	err := root.ExecuteContext(client.WithHistory(ctx))
-	if err != nil {
+	if err != nil && a.gateway != nil {
+		a.printNote("Error: %s", pluginHints.Replace(a.explainError(ctx, err)))
+	} else if err != nil {
 		a.printNote("Error: %s", a.explainError(ctx, err))
 	}
 	if a.backup != nil {
@@ -72,22 +81,9 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	return 0
 }
 
-func (a *app) newRootCommand() *cobra.Command {
-	root := &cobra.Command{
-		Use:   "revctl",
-		Short: "Inspect, rewind and administer a revstore cluster",
-		Long: "Inspect, rewind and administer a revstore cluster.\n\n" + targetHelp + "\n\n" + timeHelp +
-			"\n\nConnection flags can also be set as REVCTL_* or ETCDCTL_* variables, such as ETCDCTL_ENDPOINTS.",
-		Example: `  revctl changes -n shop --since 10m
-  revctl diff deploy/web -n shop --from 10m
-  revctl restore deploy/web -n shop --at 10m
-  revctl undelete namespace/shop`,
-		SilenceUsage:  true,
-		SilenceErrors: true,
-		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			return errors.Join(a.completeGlobalFlags(), checkFilterFlags(command.Flags()), a.loadIdentities())
-		},
-	}
+// newBaseCommand returns a root command with the flags that revctl and the kubectl plugin share.
+func (a *app) newBaseCommand(name, summary string) *cobra.Command {
+	root := &cobra.Command{Use: name, Short: summary, SilenceUsage: true, SilenceErrors: true}
 	root.Version = buildinfo.GetVersion()
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %s --help", err, command.CommandPath())
@@ -98,6 +94,20 @@ func (a *app) newRootCommand() *cobra.Command {
 	root.PersistentFlags().StringVarP(&a.format, "output", "o", formatTable, "output format: "+strings.Join(formats, ", "))
 	_ = root.RegisterFlagCompletionFunc("output", cobra.FixedCompletions(formats, cobra.ShellCompDirectiveNoFileComp))
 	root.PersistentFlags().BoolVarP(&a.isConfirmed, "yes", "y", false, "do not ask for confirmation")
+	return root
+}
+
+func (a *app) newRootCommand() *cobra.Command {
+	root := a.newBaseCommand("revctl", "Inspect, rewind and administer a revstore cluster")
+	root.Long = root.Short + ".\n\n" + targetHelp + "\n\n" + timeHelp +
+		"\n\nConnection flags can also be set as REVCTL_* or ETCDCTL_* variables, such as ETCDCTL_ENDPOINTS."
+	root.Example = `  revctl changes -n shop --since 10m
+  revctl diff deploy/web -n shop --from 10m
+  revctl restore deploy/web -n shop --at 10m
+  revctl undelete namespace/shop`
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		return errors.Join(a.checkFormat(), a.applyEnvironment(), checkFilterFlags(command.Flags()), a.loadIdentities())
+	}
 
 	flags, options := pflag.NewFlagSet("connection", pflag.ContinueOnError), &a.connection
 	flags.StringSliceVar(&options.endpoints, "endpoints", []string{"127.0.0.1:2379"}, "client addresses of the members, separated by commas")
@@ -126,10 +136,14 @@ func (a *app) newRootCommand() *cobra.Command {
 	return root
 }
 
-func (a *app) completeGlobalFlags() error {
+func (a *app) checkFormat() error {
 	if a.format = strings.ToLower(strings.TrimSpace(a.format)); !slices.Contains(formats, a.format) {
 		return fmt.Errorf("--output is %q, expected one of %s", a.format, strings.Join(formats, ", "))
 	}
+	return nil
+}
+
+func (a *app) applyEnvironment() error {
 	var errs []error
 	a.connectionFlags.VisitAll(func(flag *pflag.Flag) {
 		for _, prefix := range environmentPrefixes {

@@ -21,6 +21,9 @@ import (
 // bytes, with which --raw copies bytes again, and otherwise has no arguments.
 func (a *app) formatUndoCommand(selected *target, options restoreOptions, report *restoreReport, skipsConflicts bool) string {
 	command := []string{"revctl"}
+	if a.gateway != nil {
+		command, selected = strings.Fields(pluginName), &target{arguments: []string{"-n", a.namespace}}
+	}
 	a.connectionFlags.VisitAll(func(flag *pflag.Flag) {
 		if flag.Name == "endpoints" && flag.Changed {
 			command = append(command, "--endpoints="+strings.Join(a.connection.listEndpoints(), ","))

@@ -65,6 +65,9 @@ func (e *evaluation) isReadable(ctx context.Context, ref kube.Ref, provider stri
 
 // CheckEncryption refuses a value that the API server may be unable to read, or that could do harm unseen.
 func (e *evaluation) CheckEncryption(ctx context.Context, step *plan.Step) {
+	if e.request.ThroughAPI {
+		return
+	}
 	isEncryptedAnew := step.Source.Object != nil && e.store.FindTransformer(step.Key) != nil
 	provider, maxRevision := scan.IdentifyProvider(step.Source.Value), int64(math.MaxInt64)
 	// A key without a KMS key ID can be replaced under its name. That rewrites all live values, so none is then as old

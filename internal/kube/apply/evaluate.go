@@ -156,6 +156,7 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *plan.Step) {
 		}
 		e.checkLease(ctx, step)
 		for _, check := range []func(context.Context, *plan.Step){
+			e.CheckAPICreate,
 			e.CheckCredential, e.checkObject, e.CheckOverwrite, e.CheckRolloutRecord, e.CheckUnknownProgress, e.checkContainers, e.CheckAPIVersion,
 			e.CheckOrdinaryStatus, e.CheckResource, e.CheckSelectorObjects, e.CheckEncryption, e.RebindVolume, e.ReserveAllocations,
 		} {

@@ -177,6 +177,20 @@ func (p *Plan) setSteps(steps []*plan.Step) {
 	}
 }
 
+// RefuseSteps makes a conflict of each step in reasons, and evaluates the other steps without these.
+func (p *Plan) RefuseSteps(ctx context.Context, reasons map[*plan.Step]string) (err error) {
+	for step, reason := range reasons {
+		step.SetFinalAction(kube.ActionConflict, "%s", reason)
+	}
+	for isRefused := len(reasons) > 0; isRefused; {
+		err = p.evaluateAgain(ctx, p.Steps)
+		isRefused = err == nil && kinds.RefuseIncompleteOwners(p.Steps, &p.request.Filter)
+		plan.SortForWriting(p.Steps)
+		p.setSteps(p.Steps)
+	}
+	return err
+}
+
 // ListSteps returns the steps whose action matches.
 func (p *Plan) ListSteps(matches func(kube.Action) bool) []*plan.Step {
 	return slices.DeleteFunc(slices.Clone(p.Steps), func(step *plan.Step) bool { return !matches(step.Action) })

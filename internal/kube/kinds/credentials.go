@@ -42,11 +42,12 @@ func (e *Evaluation) CheckCredential(_ context.Context, step *plan.Step) {
 
 // replaceUID gives the document the step's NewUID, if any, and states the effect on tokens and on the garbage
 // collector.
-func replaceUID(step *plan.Step, recreated *kube.Document) {
+func (e *Evaluation) replaceUID(step *plan.Step, recreated *kube.Document) {
 	if step.NewUID != "" {
 		recreated.SetUID(step.NewUID)
 	}
 	switch hasTokens := slices.Contains(kube.TokenResources, step.Ref.Path); {
+	case e.request.ThroughAPI:
 	case hasTokens && step.NewUID != "":
 		step.AddDetail("with a new UID, so that its tokens stay revoked; --revive-credentials keeps the old one")
 	case hasTokens:

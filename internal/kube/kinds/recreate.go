@@ -74,7 +74,7 @@ func (e *Evaluation) RecreateObject(ctx context.Context, step *plan.Step) ([]byt
 	e.subtractOrphans(ctx, step, recreated)
 	e.updateActiveJobs(ctx, step, recreated)
 	if step.Action.IsWrite() {
-		replaceUID(step, recreated)
+		e.replaceUID(step, recreated)
 	}
 	value, err := recreated.EncodeObject()
 	return step.Source.Object.ReplaceSelectorUID(value, step.NewUID), err
@@ -99,6 +99,8 @@ func (e *Evaluation) keepProgress(step *plan.Step, recreated *kube.Document) {
 	source, latest := step.Source.Object, getStatusSource(e.request, step).Object
 	switch {
 	case latest == source:
+	case e.request.ThroughAPI:
+		return
 	case latest.Kind != source.Kind || (latest.Typed == nil) != (source.Typed == nil):
 		recreated.Err = errors.New(
 			"its last status has another API version or encoding; --repeat-work restores the old status")

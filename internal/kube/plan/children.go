@@ -243,7 +243,7 @@ var podOwnerResources = []string{kube.PathJobs, kube.PathReplicaSets, "controlle
 
 func (p *Planner) assignUID(step *Step) {
 	hasTokens := slices.Contains(kube.TokenResources, step.Ref.Path)
-	if hasTokens && !p.Request.ReviveCredentials ||
+	if p.Request.ThroughAPI || hasTokens && !p.Request.ReviveCredentials ||
 		!hasTokens && step.HadDependents {
 		step.NewUID = kube.RenewUID(step.SourceUID, p.Graph.Revision)
 	}
