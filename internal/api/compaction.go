@@ -128,12 +128,12 @@ func (s *service) scanForSecrets(ctx context.Context, request *pb.RangeRequest) 
 	})
 	secrets := secretDetector{isEnabled: true}
 	for hasMore := true; hasMore && err == nil; {
-		budget := s.reads.newReservation(ctx)
-		err = budget.runRead(func() (err error) {
+		budget := s.newReservation(ctx)
+		err = budget.RunRead(func() (err error) {
 			hasMore, err = scan.VisitChunk(budget, secrets.wrapVisitor(func(*kv.KeyValue) {}))
 			return cmp.Or(secrets.err, err)
 		})
-		budget.releaseMemory()
+		budget.ReleaseMemory()
 	}
 	return err
 }

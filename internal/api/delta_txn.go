@@ -16,6 +16,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
@@ -41,7 +42,7 @@ const (
 
 var errNotSingleKeyWrite = grpcstatus.Errorf(codes.InvalidArgument,
 	"revstore: a transaction of ExecuteTxns must write, and have at most %d single-key comparisons and one single-key operation in each branch, without ignore_value",
-	maxOrdinaryCost-1)
+	limit.MaxOrdinaryCost-1)
 
 // isSingleKeyWrite reports whether ExecuteTxns accepts request. The response of such a request cannot delay the others
 // of its stream for long.
@@ -54,7 +55,7 @@ func isSingleKeyWrite(request *pb.TxnRequest) bool {
 		}
 	}
 	isReadOnly, _ := classifyTxn(request)
-	return !isReadOnly && estimateCost(request) <= maxOrdinaryCost
+	return !isReadOnly && limit.EstimateCost(request) <= limit.MaxOrdinaryCost
 }
 
 // newTxnSlots returns the limit on the transactions of all streams whose result is not queued for its client. A result
@@ -152,8 +153,8 @@ func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error 
 
 // receiveTxnBatches passes each element of chunks together with one of txnSlots for each of its transactions.
 func (c *txnCall) receiveTxnBatches(stream deltapb.Delta_ExecuteTxnsServer, chunks chan<- []*streamedTxn) error {
-	var memory allocation
-	defer memory.shrinkTo(0)
+	var memory limit.Allocation
+	defer memory.Release()
 	for {
 		request, err := stream.Recv()
 		if err != nil {
@@ -161,8 +162,7 @@ func (c *txnCall) receiveTxnBatches(stream deltapb.Delta_ExecuteTxnsServer, chun
 		}
 		c.cancelable.cancelTxns(request.CanceledIds)
 		sizeBytes := proto.Size(request) + len(request.Txns)*decodedTxnBytes
-		if sizeBytes > mvcc.UnaccountedBytes && !memory.tryGrow(c.requestMemory, sizeBytes) {
-			c.requestMemory.refusalCount.Add(1)
+		if sizeBytes > mvcc.UnaccountedBytes && !c.limiter.TryChargeRequest(&memory, sizeBytes) {
 			return status.ErrWriteNotSent // After any other error, a proxy must report an unknown outcome.
 		}
 		for txns := range slices.Chunk(request.Txns, txnChunkSize) {
@@ -177,7 +177,7 @@ func (c *txnCall) receiveTxnBatches(stream deltapb.Delta_ExecuteTxnsServer, chun
 				return c.ctx.Err()
 			}
 		}
-		memory.shrinkTo(0)
+		memory.Release()
 	}
 }
 
@@ -240,7 +240,7 @@ func (c *txnCall) startTxn(txn *streamedTxn) {
 			}
 		})
 	default:
-		go c.runTxn(txn, func(budget *reservation) (*pb.TxnResponse, error) {
+		go c.runTxn(txn, func(budget *limit.Reservation) (*pb.TxnResponse, error) {
 			err := c.admitCall(txn.ctx, pb.KV_Txn_FullMethodName)
 			if err != nil {
 				return nil, err
@@ -310,7 +310,7 @@ func (c *txnCall) completeTxns(txns []*streamedTxn) {
 		}
 		txns[index] = nil // Its response is garbage once it is sent.
 		pending := txn.response.(*mvcc.PendingTxn)
-		c.runTxn(txn, func(budget *reservation) (*pb.TxnResponse, error) {
+		c.runTxn(txn, func(budget *limit.Reservation) (*pb.TxnResponse, error) {
 			if txn.ctx.Err() != nil {
 				return nil, txn.ctx.Err() // Nobody would read the ranges.
 			}
@@ -325,10 +325,10 @@ func (c *txnCall) completeTxns(txns []*streamedTxn) {
 }
 
 // runTxn sends the result of execute, which may wait, to c.results.
-func (c *txnCall) runTxn(txn *streamedTxn, execute func(*reservation) (*pb.TxnResponse, error)) {
-	budget := c.reads.newReservation(c.ctx)
+func (c *txnCall) runTxn(txn *streamedTxn, execute func(*limit.Reservation) (*pb.TxnResponse, error)) {
+	budget := c.newReservation(c.ctx)
 	txn.response, txn.err = execute(budget)
-	message := budget.transferTo(encodeTxnResults(c.finishTxn(txn)))
+	message := budget.TransferTo(encodeTxnResults(c.finishTxn(txn)))
 	select {
 	case c.results <- message:
 	case <-c.ctx.Done():

@@ -1,4 +1,4 @@
-// Package api serves the etcd v3 gRPC services, the History, Delta and Migration services, the JSON gateway, and the HTTP
+// Package api serves the etcd v3 gRPC services, the History, Delta and Migration services, and the HTTP
 // health, version and metrics endpoints on top of a Backend, which is a member or a proxy. It validates requests,
 // enforces limits and returns etcd's exact errors. It holds no replicated state.
 //
@@ -6,6 +6,5 @@
 // accepts stale state. It forwards most other calls to another member. Until the cutover of a migration, etcd answers
 // the KV, Watch and Lease calls. A learner answers everything that a voter does.
 //
-// Large responses reserve memory from the start of the read until they are sent, so neither large ranges nor stalled
-// clients can exhaust it.
+// Package gateway serves the same API as JSON, and package limit bounds the memory and the processors of calls.
 package api

@@ -10,6 +10,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/internal/api/gateway"
 	"github.com/voskar-cloud/revstore/internal/api/lockpb"
 )
 
@@ -29,7 +30,7 @@ type electionServer struct {
 func (s *electionServer) Campaign(
 	ctx context.Context, request *lockpb.CampaignRequest,
 ) (*lockpb.CampaignResponse, error) {
-	ctx = newLoopbackContext(ctx)
+	ctx = gateway.NewLoopbackContext(ctx)
 	candidate, header, err := s.addContender(ctx, request.Name, request.Lease, request.Value)
 	if err == nil && !bytes.Equal(candidate.value, request.Value) {
 		_, err = s.replaceValue(ctx, candidate.LeaderKey, request.Value)
@@ -46,7 +47,7 @@ func (s *electionServer) Proclaim(
 	if request.Leader == nil {
 		return nil, errMissingLeaderKey
 	}
-	header, err := s.replaceValue(newLoopbackContext(ctx), request.Leader, request.Value)
+	header, err := s.replaceValue(gateway.NewLoopbackContext(ctx), request.Leader, request.Value)
 	return &lockpb.ProclaimResponse{Header: header}, convertLockError(err)
 }
 
@@ -66,12 +67,12 @@ func (s *electionServer) Resign(ctx context.Context, request *lockpb.ResignReque
 	if request.Leader == nil {
 		return nil, errMissingLeaderKey
 	}
-	response, err := s.removeContender(newLoopbackContext(ctx), request.Leader)
+	response, err := s.removeContender(gateway.NewLoopbackContext(ctx), request.Leader)
 	return &lockpb.ResignResponse{Header: response.GetHeader()}, convertLockError(err)
 }
 
 func (s *electionServer) Leader(ctx context.Context, request *lockpb.LeaderRequest) (*lockpb.LeaderResponse, error) {
-	leader, err := s.readLeader(newLoopbackContext(ctx), request.Name)
+	leader, err := s.readLeader(gateway.NewLoopbackContext(ctx), request.Name)
 	if err == nil && leader.Kv == nil {
 		return nil, errNobodyElected
 	}
@@ -89,7 +90,7 @@ func (s *electionServer) readLeader(ctx context.Context, name []byte) (*lockpb.L
 }
 
 func (s *electionServer) Observe(request *lockpb.LeaderRequest, stream lockpb.Election_ObserveServer) (err error) {
-	ctx := newLoopbackContext(stream.Context())
+	ctx := gateway.NewLoopbackContext(stream.Context())
 	var sent *mvccpb.KeyValue
 	sendIfNew := func(leader *lockpb.LeaderResponse) error {
 		if leader.Kv == nil || proto.Equal(leader.Kv, sent) {

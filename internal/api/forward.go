@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
-	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/wire"
@@ -48,12 +48,12 @@ func (s *service) forwardUnary(ctx context.Context, method string, request any) 
 }
 
 func (s *service) forwardUnaryTo(ctx context.Context, forwarder CallForwarder, method string, request any) (any, error) {
-	budget := s.reads.newReservation(ctx)
-	maxBytes, isRead := s.reads.getMaxResponseBytes()/budget.getCopyCount(), isReadRequest(request)
+	budget := s.newReservation(ctx)
+	maxBytes, isRead := s.limiter.GetMaxResponseBytes()/budget.GetCopyCount(), isReadRequest(request)
 	reservedBytes := max(mvcc.UnaccountedBytes, min(estimateResponseBytes(request), maxBytes/minForwardedCallCount))
-	defer budget.releaseMemory()
+	defer budget.ReleaseMemory()
 	for {
-		err := budget.reserveForwardedCall(forwarder, reservedBytes)
+		err := reserveForwardedCall(budget, forwarder, reservedBytes)
 		if err != nil {
 			return nil, err
 		}
@@ -61,26 +61,26 @@ func (s *service) forwardUnaryTo(ctx context.Context, forwarder CallForwarder, m
 		if isRead {
 			limitBytes = reservedBytes
 		}
-		budget.memory.addForwardedCalls(1)
+		budget.AddForwardedCalls(1)
 		response, err := forwarder.ForwardUnary(ctx, method, request, isRead, limitBytes)
-		budget.memory.addForwardedCalls(-1)
+		budget.AddForwardedCalls(-1)
 		if err == nil {
-			sizeBytes := response.Len() + budget.estimateElementBytes(method, response.Materialize)
+			sizeBytes := response.Len() + budget.EstimateElementBytes(method, response.Materialize)
 			if isRead && sizeBytes > reservedBytes {
 				response.Free()
 				err = status.ResponseSizeError{SizeBytes: sizeBytes}
 			} else {
-				err = budget.reserveResult(sizeBytes)
+				err = budget.ReserveResult(sizeBytes)
 			}
 		}
 		oversized, isOversized := errors.AsType[status.ResponseSizeError](err)
 		switch {
 		case err == nil:
-			return budget.transferTo(response), nil
+			return budget.TransferTo(response), nil
 		case !isOversized:
 			return nil, err
 		case !isRead:
-			return nil, newUnreturnedResultError(s.reads.newTooLargeError())
+			return nil, limit.NewUnreturnedResultError(s.limiter.NewTooLargeError())
 		}
 		// The margin lets the range grow until the next attempt.
 		estimatedBytes := oversized.SizeBytes + oversized.SizeBytes/16
@@ -91,32 +91,17 @@ func (s *service) forwardUnaryTo(ctx context.Context, forwarder CallForwarder, m
 	}
 }
 
-// reserveForwardedCall makes r hold sizeBytes, unless the call has expired during the wait. Each group of calls would
-// otherwise add the time that it takes to fail to the wait of all later ones.
-func (r *reservation) reserveForwardedCall(forwarder CallForwarder, sizeBytes int) error {
+// reserveForwardedCall makes budget hold sizeBytes, unless the call has expired during the wait. Each group of calls
+// would otherwise add the time that it takes to fail to the wait of all later ones.
+func reserveForwardedCall(budget *limit.Reservation, forwarder CallForwarder, sizeBytes int) error {
 	startTime := time.Now()
-	err := r.runRead(r.newFixedRead(sizeBytes))
+	err := budget.ReserveBytes(sizeBytes)
 	link, isLink := forwarder.(Forwarder)
 	if err == nil && isLink && link.IsQueuedCallExpired(startTime) {
-		r.releaseMemory()
+		budget.ReleaseMemory()
 		return status.ErrWriteNotSent
 	}
 	return err
-}
-
-// reserveResult makes r hold exactly a response that the upstream server has sent.
-func (r *reservation) reserveResult(sizeBytes int) error {
-	return r.completeWrite(func() int { return sizeBytes }, r.newFixedRead(sizeBytes))
-}
-
-// newFixedRead returns a read that only reserves sizeBytes.
-func (r *reservation) newFixedRead(sizeBytes int) func() error {
-	return func() error {
-		if r.Reserve(sizeBytes) {
-			return nil
-		}
-		return mvcc.ErrBudgetExceeded
-	}
 }
 
 // isReadRequest reports whether request may be executed twice.
@@ -166,15 +151,13 @@ func estimateResponseBytes(request any) (sizeBytes int) {
 }
 
 // reserveStream returns the memory of a forwarded stream with large responses. The caller must free it.
-func (s *service) reserveStream(ctx context.Context) (*delivery, error) {
-	budget := s.reads.newReservation(ctx)
-	err := budget.reserveForwardedCall(s.Forwarder, min(forwardedStreamBytes, s.reads.getMaxResponseBytes()))
+func (s *service) reserveStream(ctx context.Context) (*limit.Delivery, error) {
+	budget := s.newReservation(ctx)
+	err := reserveForwardedCall(budget, s.Forwarder, min(forwardedStreamBytes, s.limiter.GetMaxResponseBytes()))
 	if err != nil {
 		return nil, err
 	}
-	stream := grpcserver.GetStream(ctx)
-	stream.MarkReserved()
-	return s.stalls.startDelivery(stream, &budget.memory), nil
+	return budget.StartDelivery(), nil
 }
 
 func (s *service) forwardStream(method string, stream grpc.ServerStream) error {
@@ -208,7 +191,7 @@ func (s *service) forwardRangeStream(request *pb.RangeRequest, stream pb.KV_Rang
 type forwardedRangeStream struct {
 	pb.KV_RangeStreamServer
 	summary *pb.RangeResponse
-	memory  *delivery
+	memory  *limit.Delivery
 }
 
 func (s forwardedRangeStream) Send(chunk *pb.RangeStreamResponse) error {

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/upstream"
@@ -32,6 +33,9 @@ func TestForwardedListsThatWaitForMemoryFailInTimeWithoutServer(t *testing.T) {
 		}
 		require.ErrorIs(t, calls.Wait(), status.ErrWriteNotSent)
 		require.LessOrEqual(t, time.Since(startTime), defaultRequestTimeout)
-		require.True(t, new(allocation).tryGrow(s.reads.pools[largeClass], s.reads.getMaxResponseBytes()), "all memory is released")
+		require.True(
+			t, s.limiter.TryChargeResponse(new(limit.Allocation), s.limiter.GetMaxResponseBytes()),
+			"all memory is released",
+		)
 	})
 }

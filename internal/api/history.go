@@ -11,6 +11,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -37,7 +38,9 @@ func (s *historyServer) registerService(server grpc.ServiceRegistrar) {
 }
 
 func (s *historyServer) handleListVersions(ctx context.Context, request *historypb.ListVersionsRequest) (any, error) {
-	return s.serveRead(ctx, func(budget *reservation) (any, error) { return s.Backend.GetStore().ListVersions(request, budget) })
+	return s.serveRead(ctx, func(budget *limit.Reservation) (any, error) {
+		return s.Backend.GetStore().ListVersions(request, budget)
+	})
 }
 
 func (s *historyServer) ResolveTime(
@@ -78,7 +81,7 @@ func (s *historyServer) RestoreStream(stream historypb.History_RestoreStreamServ
 }
 
 func (s *historyServer) checkRestoreSize(merged, message *historypb.RestoreWrites, totalBytes int) error {
-	maxBytes := min(historypb.MaxRestoreStreamBytes, s.requestMemory.maxMessageBytes)
+	maxBytes := min(historypb.MaxRestoreStreamBytes, s.limiter.GetMaxRequestBytes())
 	switch {
 	case proto.Size(message) > s.MaxRequestBytes:
 		return rpctypes.ErrGRPCRequestTooLarge
@@ -107,11 +110,11 @@ func (s *historyServer) executeRestore(ctx context.Context, request *historypb.R
 		return nil, err
 	}
 	var command []byte
-	response, budget, err := readWithBudget(ctx, s.service, func(budget *reservation) (planned any, err error) {
+	response, budget, err := readWithBudget(ctx, s.service, func(budget *limit.Reservation) (planned any, err error) {
 		planned, command, err = s.Backend.GetStore().PlanRestore(request, budget)
 		return planned, err
 	})
-	defer budget.releaseMemory()
+	defer budget.ReleaseMemory()
 	if err == nil && command != nil {
 		command, err = s.addCaller(ctx, command)
 	}

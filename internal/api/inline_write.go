@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -44,7 +45,7 @@ func (w *inlineWriter) tryPropose(stream *grpcserver.Stream, method string, requ
 	isReadOnly, _ := classifyTxn(request)
 	needsLeader := stream.HasMetadata(rpctypes.MetadataRequireLeaderKey)
 	if isReadOnly || needsLeader || requestBytes >= w.MaxRequestBytes ||
-		estimateCost(request) > maxOrdinaryCost || len(listPastRanges(request)) > 0 {
+		limit.EstimateCost(request) > limit.MaxOrdinaryCost || len(listPastRanges(request)) > 0 {
 		return false
 	}
 	granted := w.identifyCaller(stream, true)
@@ -99,7 +100,7 @@ func (w *inlineWrite) runTask(batch *grpcserver.Batch) {
 
 // completeReads can wait for memory and for storage.
 func (w *inlineWrite) completeReads(pending *mvcc.PendingTxn) {
-	budget := w.writer.reads.newReservation(w.stream.Context())
+	budget := w.writer.newReservation(w.stream.Context())
 	completed, err := w.writer.keys.completeTxn(pending, budget, func() {})
 	var response any
 	if err == nil {

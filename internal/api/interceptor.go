@@ -15,6 +15,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -36,7 +37,7 @@ var errNotServing = grpcstatus.Error(codes.Unavailable, "revstore: member is cat
 // receiver.
 type interceptor struct {
 	*service
-	intake             *intakeLimiter
+	calls              *limit.CallLimiter
 	metrics            *requestMetrics
 	stopping           <-chan struct{}
 	forwardedCallCount atomic.Int64
@@ -49,7 +50,7 @@ func (i *interceptor) interceptHeaders(method string, client *admission.Client) 
 	if method == pb.Lease_LeaseKeepAlive_FullMethodName && i.shouldRefuseRenewals() {
 		return grpcserver.ErrRefusedStream
 	}
-	if i.intake.admitHeaders(method, client) {
+	if i.calls.AdmitHeaders(methodPolicies[method].isWrite, client) {
 		return nil
 	}
 	return rpctypes.ErrGRPCRequestTooManyRequests

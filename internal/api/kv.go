@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -49,7 +50,7 @@ func replaceHandler[Request any](description *grpc.ServiceDesc, fullMethod strin
 }
 
 func (s *kvServer) handlePut(ctx context.Context, request *pb.PutRequest) (any, error) {
-	budget := s.reads.newReservation(ctx)
+	budget := s.newReservation(ctx)
 	response, err := s.executeOperation(ctx, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: request}}, budget)
 	if err != nil {
 		return nil, err
@@ -59,7 +60,7 @@ func (s *kvServer) handlePut(ctx context.Context, request *pb.PutRequest) (any, 
 
 func (s *kvServer) handleDeleteRange(ctx context.Context, request *pb.DeleteRangeRequest) (any, error) {
 	op := &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}}
-	budget := s.reads.newReservation(ctx)
+	budget := s.newReservation(ctx)
 	response, err := s.executeOperation(ctx, op, budget)
 	if err != nil {
 		return nil, err
@@ -68,7 +69,7 @@ func (s *kvServer) handleDeleteRange(ctx context.Context, request *pb.DeleteRang
 }
 
 func (s *kvServer) handleTxn(ctx context.Context, request *pb.TxnRequest) (any, error) {
-	budget := s.reads.newReservation(ctx)
+	budget := s.newReservation(ctx)
 	response, err := s.executeTxn(ctx, request, budget)
 	if err != nil {
 		return nil, err
@@ -76,7 +77,9 @@ func (s *kvServer) handleTxn(ctx context.Context, request *pb.TxnRequest) (any, 
 	return s.encodeIfReserved(response, budget)
 }
 
-func (s *kvServer) executeOperation(ctx context.Context, op *pb.RequestOp, budget *reservation) (*pb.ResponseOp, error) {
+func (s *kvServer) executeOperation(
+	ctx context.Context, op *pb.RequestOp, budget *limit.Reservation,
+) (*pb.ResponseOp, error) {
 	response, err := s.executeTxn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{op}}, budget)
 	if err != nil {
 		return nil, err
@@ -85,7 +88,9 @@ func (s *kvServer) executeOperation(ctx context.Context, op *pb.RequestOp, budge
 }
 
 // executeTxn leaves budget empty if it fails.
-func (s *kvServer) executeTxn(ctx context.Context, request *pb.TxnRequest, budget *reservation) (response *pb.TxnResponse, err error) {
+func (s *kvServer) executeTxn(
+	ctx context.Context, request *pb.TxnRequest, budget *limit.Reservation,
+) (response *pb.TxnResponse, err error) {
 	if s.exceedsTxnLimits(request) {
 		return nil, rpctypes.ErrGRPCTooManyOps
 	}
@@ -102,7 +107,10 @@ func (s *kvServer) executeTxn(ctx context.Context, request *pb.TxnRequest, budge
 	if err != nil {
 		return nil, err
 	}
-	return s.executeWriteTxn(ctx, command, proto.Size(request), estimateCost(request)+s.countScannedKeys(request), budget)
+	return s.executeWriteTxn(
+		ctx, command, proto.Size(request),
+		limit.EstimateCost(request)+limit.CountScannedKeys(s.Backend.GetStore(), request), budget,
+	)
 }
 
 // admitWrite is the pipeline of a transaction that gets no goroutine, and so passes no interceptor. It does not block.
@@ -118,14 +126,14 @@ func (s *kvServer) exceedsTxnLimits(request *pb.TxnRequest) bool {
 }
 
 func (s *kvServer) executeWriteTxn(
-	ctx context.Context, command []byte, requestBytes, cost int, budget *reservation,
+	ctx context.Context, command []byte, requestBytes, cost int, budget *limit.Reservation,
 ) (response *pb.TxnResponse, err error) {
 	if requestBytes >= s.MaxRequestBytes {
 		return nil, rpctypes.ErrGRPCRequestTooLarge
 	}
 	var result any
-	if cost > maxOrdinaryCost {
-		result, err = s.expensiveWrites.executeCommand(ctx, command, cost)
+	if cost > limit.MaxOrdinaryCost {
+		result, err = s.executeExpensiveCommand(ctx, command, cost)
 	} else {
 		result, err = s.executeCommand(ctx, command)
 	}
@@ -134,7 +142,7 @@ func (s *kvServer) executeWriteTxn(
 		response, _ = result.(*pb.TxnResponse)
 		s.recordProxyRevision(response.GetHeader())
 		if err == nil && s.Proxy != nil {
-			err = budget.reserveResult(proto.Size(response) + budget.estimateElementBytes(pb.KV_Txn_FullMethodName, func() []byte {
+			err = budget.ReserveResult(proto.Size(response) + budget.EstimateElementBytes(pb.KV_Txn_FullMethodName, func() []byte {
 				encoded, _ := proto.Marshal(response) // The send reports the error.
 				return encoded
 			}))
@@ -144,12 +152,14 @@ func (s *kvServer) executeWriteTxn(
 	return s.completeTxn(pending, budget, func() {})
 }
 
-func (s *kvServer) completeTxn(pending *mvcc.PendingTxn, budget *reservation, prepareWait func()) (response *pb.TxnResponse, err error) {
+func (s *kvServer) completeTxn(
+	pending *mvcc.PendingTxn, budget *limit.Reservation, prepareWait func(),
+) (response *pb.TxnResponse, err error) {
 	getHeldBytes := func() int {
 		prepareWait()
 		return pending.GetSizeBytes() // Ranges between two writes cannot be read again.
 	}
-	err = budget.completeWrite(getHeldBytes, func() (err error) {
+	err = budget.CompleteWrite(getHeldBytes, func() (err error) {
 		response, err = s.Backend.GetStore().CompleteTxn(pending, budget)
 		return err
 	})
@@ -157,7 +167,7 @@ func (s *kvServer) completeTxn(pending *mvcc.PendingTxn, budget *reservation, pr
 }
 
 func (s *kvServer) readTxn(
-	ctx context.Context, request *pb.TxnRequest, isSerializable bool, budget *reservation,
+	ctx context.Context, request *pb.TxnRequest, isSerializable bool, budget *limit.Reservation,
 ) (response *pb.TxnResponse, err error) {
 	command, err := mvcc.EncodeTxn(request)
 	if err != nil {
@@ -166,7 +176,7 @@ func (s *kvServer) readTxn(
 	if err := s.prepareRead(ctx, isSerializable); err != nil {
 		return nil, err
 	}
-	err = budget.runRead(func() (err error) {
+	err = budget.RunRead(func() (err error) {
 		response, err = s.Backend.GetStore().ReadTxn(command, budget)
 		return cmp.Or(err, s.checkBranchVisible(ctx, request, response))
 	})

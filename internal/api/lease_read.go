@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -25,7 +26,7 @@ func (s *leaseServer) registerService(server grpc.ServiceRegistrar) {
 }
 
 func (s *leaseServer) handleTimeToLive(ctx context.Context, request *pb.LeaseTimeToLiveRequest) (any, error) {
-	return s.serveRead(ctx, func(budget *reservation) (any, error) {
+	return s.serveRead(ctx, func(budget *limit.Reservation) (any, error) {
 		store := s.Backend.GetStore()
 		if !request.Keys {
 			return store.GetLease(request), nil
@@ -40,7 +41,7 @@ func (s *leaseServer) handleTimeToLive(ctx context.Context, request *pb.LeaseTim
 }
 
 func (s *leaseServer) handleLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (any, error) {
-	return s.serveRead(ctx, func(budget *reservation) (any, error) {
+	return s.serveRead(ctx, func(budget *limit.Reservation) (any, error) {
 		store := s.Backend.GetStore()
 		return buildLeaseResponse(budget, store.CountLeases(), func() proto.Message {
 			response := &pb.LeaseLeasesResponse{Header: s.newHeader()}
@@ -53,7 +54,7 @@ func (s *leaseServer) handleLeases(ctx context.Context, _ *pb.LeaseLeasesRequest
 }
 
 // buildLeaseResponse charges budget for build, which sorts and returns entryCount keys or leases.
-func buildLeaseResponse(budget *reservation, entryCount int, build func() proto.Message) (any, error) {
+func buildLeaseResponse(budget *limit.Reservation, entryCount int, build func() proto.Message) (any, error) {
 	err := budget.AddWork(entryCount * storage.VersionWork)
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/voskar-cloud/revstore/internal/api/gateway"
 	"github.com/voskar-cloud/revstore/internal/api/lockpb"
 )
 
@@ -42,7 +43,7 @@ func newLockServer(connection *grpc.ClientConn) *lockServer {
 }
 
 func (s *lockServer) Lock(ctx context.Context, request *lockpb.LockRequest) (*lockpb.LockResponse, error) {
-	ctx = newLoopbackContext(ctx)
+	ctx = gateway.NewLoopbackContext(ctx)
 	contender, _, err := s.addContender(ctx, request.Name, request.Lease, nil)
 	if err != nil {
 		return nil, convertLockError(err)
@@ -52,7 +53,7 @@ func (s *lockServer) Lock(ctx context.Context, request *lockpb.LockRequest) (*lo
 }
 
 func (s *lockServer) Unlock(ctx context.Context, request *lockpb.UnlockRequest) (*lockpb.UnlockResponse, error) {
-	response, err := s.keys.DeleteRange(newLoopbackContext(ctx), &pb.DeleteRangeRequest{Key: request.Key})
+	response, err := s.keys.DeleteRange(gateway.NewLoopbackContext(ctx), &pb.DeleteRangeRequest{Key: request.Key})
 	return &lockpb.UnlockResponse{Header: response.GetHeader()}, convertLockError(err)
 }
 

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/buildinfo"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -126,7 +127,7 @@ func (s *maintenanceServer) HashKV(ctx context.Context, request *pb.HashKVReques
 	if err != nil {
 		return nil, err
 	}
-	response, _, err := readWithBudget(ctx, s.service, func(budget *reservation) (*pb.HashKVResponse, error) {
+	response, _, err := readWithBudget(ctx, s.service, func(budget *limit.Reservation) (*pb.HashKVResponse, error) {
 		return s.Backend.GetStore().HashKeys(request.Revision, budget)
 	})
 	return response, err

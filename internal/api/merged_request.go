@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 )
 
 // requestStream is a call whose request is the protobuf merge of the client's messages.
@@ -34,10 +36,10 @@ func serveMergedRequest[Message proto.Message](
 	// Only the end of the call interrupts a receive, and a paused client must not keep the semaphore.
 	received := make(chan error, 1)
 	go func() {
-		var memory allocation
-		received <- mergeMessages(s.requestMemory, &memory, stream, request, checkSize)
+		var memory limit.Allocation
+		received <- mergeMessages(s.limiter, &memory, stream, request, checkSize)
 		<-ctx.Done()
-		memory.shrinkTo(0)
+		memory.Release()
 	}()
 	select {
 	case err = <-received:
@@ -55,7 +57,10 @@ func serveMergedRequest[Message proto.Message](
 }
 
 // mergeMessages charges the messages of stream to memory, and returns when the client closes it.
-func mergeMessages[Message proto.Message](pool *memoryPool, memory *allocation, stream requestStream[Message], merged Message, checkSize sizeCheck[Message]) error {
+func mergeMessages[Message proto.Message](
+	limiter *limit.Limiter, memory *limit.Allocation, stream requestStream[Message], merged Message,
+	checkSize sizeCheck[Message],
+) error {
 	for totalBytes := 0; ; {
 		message, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
@@ -68,8 +73,7 @@ func mergeMessages[Message proto.Message](pool *memoryPool, memory *allocation, 
 		if err != nil {
 			return err
 		}
-		if !memory.tryGrow(pool, totalBytes) {
-			pool.refusalCount.Add(1)
+		if !limiter.TryChargeRequest(memory, totalBytes) {
 			return rpctypes.ErrGRPCRequestTooManyRequests
 		}
 		proto.Merge(merged, message)

@@ -58,7 +58,7 @@ func (s *migrationServer) GetState(ctx context.Context, _ *migrationpb.GetStateR
 }
 
 func (s *migrationServer) ApplyStep(stream migrationpb.Migration_ApplyStepServer) error {
-	step, maxBytes := &migrationpb.Step{}, min(migrationpb.MaxStepBytes, s.requestMemory.maxMessageBytes)
+	step, maxBytes := &migrationpb.Step{}, min(migrationpb.MaxStepBytes, s.limiter.GetMaxRequestBytes())
 	checkSize := func(_, _ *migrationpb.Step, totalBytes int) error {
 		if totalBytes > maxBytes {
 			return grpcstatus.Errorf(codes.InvalidArgument, "revstore: migration step exceeds %d MiB", maxBytes>>20)

@@ -23,7 +23,7 @@ type etcdLeases struct {
 func (l *etcdLeases) AreKeysWithin(id kv.LeaseID, keys kv.RangeSet) bool {
 	request, response := &pb.LeaseTimeToLiveRequest{ID: int64(id), Keys: true}, &pb.LeaseTimeToLiveResponse{}
 	encoded, err := l.service.Etcd.ForwardUnary(
-		l.ctx, pb.Lease_LeaseTimeToLive_FullMethodName, request, true, l.service.reads.getMaxResponseBytes())
+		l.ctx, pb.Lease_LeaseTimeToLive_FullMethodName, request, true, l.service.limiter.GetMaxResponseBytes())
 	defer encoded.Free()
 	l.err = cmp.Or(l.err, err, proto.Unmarshal(encoded.Materialize(), response))
 	return l.err == nil && !slices.ContainsFunc(response.Keys, func(key []byte) bool { return !keys.Contains(key) })

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/mem"
 
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
@@ -21,7 +22,7 @@ func (s *kvServer) handleRange(ctx context.Context, request *pb.RangeRequest) (a
 		return nil, err
 	}
 	store := s.Backend.GetStore()
-	result := newRangeResult(ctx, s.reads)
+	result := &rangeResult{budget: *s.newReservation(ctx), maxBytes: s.limiter.GetMaxResponseBytes()}
 	defer result.releaseMemory()
 	var err error
 	hidesSecrets := s.hidesSecrets(ctx, request.Revision)
@@ -51,12 +52,13 @@ func (s *kvServer) handleRange(ctx context.Context, request *pb.RangeRequest) (a
 	if isRevisionProbe(request, result.summary) {
 		s.readNotices.recordRead(s.Backend, kv.Revision(result.summary.Header.Revision))
 	}
-	return result.budget.compressAndTransfer(result.encoder.Encode(result.summary)), nil
+	return result.budget.CompressAndTransfer(result.encoder.Encode(result.summary)), nil
 }
 
 // rangeResult is a range response that has not been passed to gRPC.
 type rangeResult struct {
-	budget reservation
+	budget   limit.Reservation
+	maxBytes int
 	// encoder holds the keys, and summary the other fields.
 	encoder    wire.RangeEncoder
 	summary    *pb.RangeResponse
@@ -64,20 +66,16 @@ type rangeResult struct {
 	secrets    secretDetector
 }
 
-func newRangeResult(ctx context.Context, limiter *readLimiter) *rangeResult {
-	return &rangeResult{budget: *limiter.newReservation(ctx)}
-}
-
 // readRange fills the empty result, and waits for memory if necessary.
 func (r *rangeResult) readRange(store *mvcc.Store, request *pb.RangeRequest) error {
-	return r.budget.runRead(func() error { return r.readKeys(store, request) })
+	return r.budget.RunRead(func() error { return r.readKeys(store, request) })
 }
 
 // readKeys is one attempt of readRange.
 func (r *rangeResult) readKeys(store *mvcc.Store, request *pb.RangeRequest) (err error) {
-	if r.budget.isLarge() && !r.isMeasured {
+	if r.budget.IsLarge() && !r.isMeasured {
 		// A pass that keeps nothing refuses an oversized range without allocating the whole pool first.
-		sizeBytes, err := store.MeasureRange(request, r.budget.limiter.getMaxResponseBytes(), &r.budget)
+		sizeBytes, err := store.MeasureRange(request, r.maxBytes, &r.budget)
 		if err != nil {
 			return err
 		}
@@ -85,7 +83,7 @@ func (r *rangeResult) readKeys(store *mvcc.Store, request *pb.RangeRequest) (err
 		if !r.budget.Reserve(sizeBytes) {
 			return mvcc.ErrBudgetExceeded
 		}
-		r.budget.usedBytes = 0
+		r.budget.ResetUsage()
 	}
 	r.summary, err = store.VisitRange(request, &r.budget, r.secrets.wrapVisitor(r.encoder.AddKey))
 	if err = cmp.Or(r.secrets.err, err); err != nil {
@@ -96,7 +94,7 @@ func (r *rangeResult) readKeys(store *mvcc.Store, request *pb.RangeRequest) (err
 
 func (r *rangeResult) releaseMemory() {
 	r.encoder.Reset()
-	r.budget.releaseMemory()
+	r.budget.ReleaseMemory()
 }
 
 // refreshHeader makes a response at an explicit revision the one that a read would give now.
@@ -145,12 +143,12 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 	s.fillHeader(summary.Header)
 	s.recordProxyRevision(summary.Header)
 	secrets := secretDetector{isEnabled: s.hidesSecrets(ctx, request.Revision)}
-	readAhead := rangeReadAhead{limiter: s.reads, scan: scan, stream: stream, hidesSecrets: secrets.isEnabled}
+	readAhead := rangeReadAhead{service: s.service, scan: scan, stream: stream, hidesSecrets: secrets.isEnabled}
 	// Until its first chunk, a read of the current revision can select a later one.
 	for hasMore, canRestart := true, request.Revision <= 0; hasMore; canRestart = false {
-		budget := s.reads.newReservation(ctx)
+		budget := s.newReservation(ctx)
 		var encoder wire.RangeEncoder
-		err := budget.runRead(func() (err error) {
+		err := budget.RunRead(func() (err error) {
 			hasMore, err = scan.VisitChunk(budget, secrets.wrapVisitor(encoder.AddKey))
 			if err = cmp.Or(secrets.err, err); err != nil {
 				encoder.Reset()
@@ -176,7 +174,7 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 		} else {
 			chunk = encoder.EncodeChunk(summary)
 		}
-		err = stream.SendMsg(budget.compressAndTransfer(chunk))
+		err = stream.SendMsg(budget.CompressAndTransfer(chunk))
 		if err == nil && hasMore {
 			err = readAhead.sendChunks()
 		}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/mem"
 
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -32,11 +33,11 @@ func newReadAheadSlots(memory membudget.Budget) *semaphore.Weighted {
 // rangeReadAhead reads the next chunks of a RangeStream concurrently while the earlier ones are sent. It never waits
 // for memory or a slot, and reports no error of a read: the handler then reads the same keys itself.
 type rangeReadAhead struct {
-	limiter      *readLimiter
+	service      *service
 	scan         *mvcc.Scan
 	stream       pb.KV_RangeStreamServer
 	hidesSecrets bool
-	// pending holds consecutive parts from the next key of scan on, each with one of limiter.readAheadSlots.
+	// pending holds consecutive parts from the next key of scan on, each with one of service.readAheadSlots.
 	pending []*pendingChunk
 	// skippedCallCount calls of sendChunks do nothing.
 	skippedCallCount int
@@ -65,7 +66,7 @@ func (r *rangeReadAhead) sendChunks() error {
 			return nil
 		}
 		r.startReads()
-		err := r.stream.SendMsg(markMessage(next.message, next.isCompressed))
+		err := r.stream.SendMsg(limit.MarkMessage(next.message, next.isCompressed))
 		if err != nil {
 			return err
 		}
@@ -80,7 +81,7 @@ func (r *rangeReadAhead) startReads() {
 			previous = r.pending[len(r.pending)-1].part
 		}
 		part := r.scan.PlanPart(previous)
-		if part == nil || !r.limiter.readAheadSlots.TryAcquire(1) {
+		if part == nil || !r.service.readAheadSlots.TryAcquire(1) {
 			return
 		}
 		chunk := &pendingChunk{part: part, done: make(chan struct{})}
@@ -91,9 +92,9 @@ func (r *rangeReadAhead) startReads() {
 
 func (r *rangeReadAhead) readChunk(ctx context.Context, chunk *pendingChunk) {
 	defer close(chunk.done)
-	budget, secrets := r.limiter.newReservation(ctx), secretDetector{isEnabled: r.hidesSecrets}
+	budget, secrets := r.service.newReservation(ctx), secretDetector{isEnabled: r.hidesSecrets}
 	var encoder wire.RangeEncoder
-	err := budget.tryRead(func() error {
+	err := budget.TryRead(func() error {
 		err := chunk.part.VisitKeys(budget, secrets.wrapVisitor(encoder.AddKey))
 		return cmp.Or(secrets.err, err)
 	})
@@ -102,7 +103,7 @@ func (r *rangeReadAhead) readChunk(ctx context.Context, chunk *pendingChunk) {
 		return
 	}
 	chunk.message, chunk.isCompressed = grpcserver.GetStream(ctx).CompressMessage(encoder.EncodeChunk(nil))
-	chunk.message = budget.transferTo(chunk.message)
+	chunk.message = budget.TransferTo(chunk.message)
 }
 
 // takeChunk waits for the first pending chunk.
@@ -110,7 +111,7 @@ func (r *rangeReadAhead) takeChunk() *pendingChunk {
 	first := r.pending[0]
 	r.pending[0], r.pending = nil, r.pending[1:]
 	<-first.done
-	r.limiter.readAheadSlots.Release(1)
+	r.service.readAheadSlots.Release(1)
 	return first
 }
 

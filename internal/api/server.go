@@ -19,6 +19,8 @@ import (
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/api/versionpb"
 	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/api/gateway"
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/api/lockpb"
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
@@ -116,6 +118,13 @@ func (c Config) applyDefaults() Config {
 	return c
 }
 
+func (c Config) buildLimitConfig() limit.Config {
+	return limit.Config{
+		Memory: c.Memory, Admission: c.Admission, StallTimeout: c.StallTimeout, RequestTimeout: c.RequestTimeout,
+		Registry: c.Registry, GetStatus: c.Backend.GetStatus,
+	}
+}
+
 // Server holds the handlers of one member. The caller supplies the listeners.
 type Server struct {
 	GRPC *grpcserver.Server
@@ -136,7 +145,7 @@ func NewServer(config Config) *Server {
 	config = config.applyDefaults()
 	base := newService(config)
 	stopping := make(chan struct{})
-	interceptor := &interceptor{service: base, intake: newIntakeLimiter(config), metrics: newRequestMetrics(config.Registry), stopping: stopping}
+	interceptor := &interceptor{service: base, metrics: newRequestMetrics(config.Registry), stopping: stopping}
 	server := grpcserver.NewServer(grpcserver.Config{
 		ConnectionOptions:  config.ConnectionOptions,
 		Codec:              wire.Codec{},
@@ -144,7 +153,7 @@ func NewServer(config Config) *Server {
 		UnaryInterceptor:   interceptor.auditUnary,
 		StreamInterceptor:  interceptor.auditStream,
 		AdmitCall:          interceptor.interceptHeaders,
-		PaceReader:         base.reads.backpressure.pauseIfDue,
+		PaceReader:         base.limiter.PauseIfDue,
 		FinishDeferredWork: func() { config.Member.FlushProposals() },
 		ReservedMethod:     pb.Lease_LeaseKeepAlive_FullMethodName,
 		ReserveRequest:     base.reserveRequest,
@@ -172,23 +181,26 @@ func NewServer(config Config) *Server {
 	migrationpb.RegisterMigrationServer(server, &migrationServer{service: base})
 	archivepb.RegisterArchiveServer(server, &archiveServer{service: base})
 	versionpb.RegisterClusterVersionServer(server, &clusterVersionServer{service: base})
-	loopback := newLoopback(base.reads.getMaxResponseBytes())
-	locks := newLockServer(loopback.connection)
+	loopback := gateway.NewLoopback(base.limiter.GetMaxResponseBytes())
+	locks := newLockServer(loopback.Connection)
 	lockpb.RegisterLockServer(server, locks)
 	lockpb.RegisterElectionServer(server, &electionServer{lockServer: locks})
 	grpc_health_v1.RegisterHealthServer(server, &healthServer{service: base})
-	interceptor.intake.estimateUnreadCalls = server.EstimateUnreadCalls
+	interceptor.calls = limit.NewCallLimiter(config.buildLimitConfig(), server.EstimateUnreadCalls)
 	requirePolicies(server.ListMethods())
 	interceptor.metrics.addMethods(server.ListMethods())
 	if config.OmitsCallDurations {
 		config.Registry.Unregister(interceptor.metrics.duration)
 	}
 	registerStoreMetrics(config.Registry, config.Backend)
-	gateway, closeGateway := newGateway(loopback.listener, base, config.MaxRequestBytes+receiveMarginBytes)
-	go server.Serve(gatewayListener{loopback.listener}) //nolint:errcheck // It returns only after Shutdown.
+	gatewayHandler, closeGateway := gateway.NewHandler(loopback, &gateway.Config{
+		Limiter: base.limiter, Calls: &base.gatewayCalls, MaxReceiveBytes: config.MaxRequestBytes + receiveMarginBytes,
+		RequestTimeout: config.RequestTimeout, IsRefusal: isRefusal,
+	})
+	go server.Serve(loopback.GetListener()) //nolint:errcheck // It returns only after Shutdown.
 	return &Server{
-		GRPC: server, HTTP: base.newHTTPHandler(), Gateway: gateway, GetStatus: config.Backend.GetStatus,
-		closeConnections: func() error { return errors.Join(closeGateway(), loopback.connection.Close()) },
+		GRPC: server, HTTP: base.newHTTPHandler(), Gateway: gatewayHandler, GetStatus: config.Backend.GetStatus,
+		closeConnections: func() error { return errors.Join(closeGateway(), loopback.Connection.Close()) },
 		dispatcher:       dispatcher, endStreams: sync.OnceFunc(func() { close(stopping) }),
 	}
 }

@@ -6,21 +6,24 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/voskar-cloud/revstore/internal/admission"
-	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/api/gateway"
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
 // service holds what the handlers of all services share.
 type service struct {
 	Config
-	reads         *readLimiter
-	requestMemory *memoryPool
+	limiter      *limit.Limiter
+	gatewayCalls gateway.Calls
+	// readAheadSlots bound the chunks that all range streams have read ahead.
+	readAheadSlots *semaphore.Weighted
 	// mergedRequests admits one call of serveMergedRequest at a time, because each holds its whole request in memory.
 	mergedRequests  *admission.FairSemaphore
-	stalls          *stallPolicy
-	expensiveWrites *costLimiter
+	expensiveWrites *limit.CostLimiter
 	txnSlots        *admission.FairSemaphore
 	readNotices     readNotices
 	// forwardedStreamCount covers the open-ended streams that a member forwards.
@@ -39,11 +42,11 @@ type service struct {
 }
 
 func newService(config Config) *service {
-	stalls := newStallPolicy(config)
 	return &service{
-		Config: config, reads: newReadLimiter(config, stalls), stalls: stalls, expensiveWrites: newCostLimiter(config),
-		requestMemory: newMemoryPool(config, "requests", membudget.Requests, 1), mergedRequests: admission.NewFairSemaphore(1),
-		txnSlots: newTxnSlots(config.Memory), tokens: tokenCache{ttl: config.TokenTTL},
+		Config: config, limiter: limit.NewLimiter(config.buildLimitConfig()),
+		expensiveWrites: limit.NewCostLimiter(config.buildLimitConfig()), mergedRequests: admission.NewFairSemaphore(1),
+		readAheadSlots: newReadAheadSlots(config.Memory),
+		txnSlots:       newTxnSlots(config.Memory), tokens: tokenCache{ttl: config.TokenTTL},
 	}
 }
 

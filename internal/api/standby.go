@@ -11,6 +11,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
@@ -90,8 +91,7 @@ func (i *interceptor) forwardRefusedStream(stream grpc.ServerStream, info *grpc.
 		return i.forwardStream(info.FullMethod, stream)
 	}
 	// Half of the pool remains for forwarded reads. The client of a refused stream tries another member.
-	var memory allocation
-	pool := i.reads.pools[largeClass]
+	var memory limit.Allocation
 	defer i.forwardedStreamCount.Add(-1)
 	streamCount := int(i.forwardedStreamCount.Add(1))
 	isWatch := methodPolicies[info.FullMethod].isWatch
@@ -101,12 +101,13 @@ func (i *interceptor) forwardRefusedStream(stream grpc.ServerStream, info *grpc.
 	if isWatch && streamCount > unconditionalStreamCount && i.excessWatchCount.Add(1)%attemptsPerForwardedWatch != 0 {
 		return status.ErrWriteNotSent
 	}
-	hasMemory := streamCount*openStreamBytes <= pool.maxMessageBytes/2 && memory.tryGrow(pool, openStreamBytes)
+	hasMemory := streamCount*openStreamBytes <= i.limiter.GetMaxResponseBytes()/2 &&
+		i.limiter.TryChargeResponse(&memory, openStreamBytes)
 	// One stream of each client is guaranteed, so that the streams of others cannot keep it from resuming its watchers.
 	if !hasMemory && !grpcserver.GetStream(stream.Context()).IsOnlyCallOfItsKind() {
 		return status.ErrWriteNotSent
 	}
-	defer memory.shrinkTo(0)
+	defer memory.Release()
 	done := make(chan error, 1)
 	handover := newWatchHandover(stream)
 	handover.isRegistered.Store(isWatch)

@@ -1,4 +1,4 @@
-package api
+package gateway
 
 import (
 	"errors"
@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -19,17 +20,16 @@ import (
 type gatewayBody struct {
 	io.ReadCloser
 	call      *gatewayCall
-	service   *service
+	config    *Config
 	readBytes atomic.Int64
 	isReading atomic.Bool
 	// hasUnreadBytes is cleared when a read has reached the end of the body.
-	hasUnreadBytes  atomic.Bool
-	maxRequestBytes int
+	hasUnreadBytes atomic.Bool
 
 	mutex sync.Mutex // Guards the fields below.
 	// requestBytes were read since the last request of a stream.
 	requestBytes int
-	memory       *delivery
+	memory       *limit.Delivery
 	isReleased   bool
 	refusal      error
 }
@@ -40,7 +40,7 @@ func (b *gatewayBody) Read(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	b.isReading.Store(true)
-	byteCount, err := b.ReadCloser.Read(buffer[:min(len(buffer), progressStepBytes)])
+	byteCount, err := b.ReadCloser.Read(buffer[:min(len(buffer), limit.ProgressStepBytes)])
 	b.isReading.Store(false)
 	b.readBytes.Add(int64(byteCount))
 	if errors.Is(err, io.EOF) {
@@ -60,16 +60,15 @@ func (b *gatewayBody) chargeBytes(byteCount int) (isAllowed bool) {
 	if b.isReleased || b.requestBytes <= mvcc.UnaccountedBytes {
 		return !b.isReleased
 	}
-	if b.requestBytes > b.maxRequestBytes {
+	if b.requestBytes > jsonBytesPerRequestByte*b.config.MaxReceiveBytes {
 		b.isReleased, b.refusal = true, rpctypes.ErrGRPCRequestTooLarge
 		return false
 	}
 	if b.memory == nil {
-		b.memory = b.service.stalls.startDelivery(b.call, &allocation{})
+		b.memory = b.config.Limiter.StartDelivery(b.call, &limit.Allocation{})
 	}
-	pool := b.service.requestMemory
-	if !b.memory.tryGrow(pool, min(gatewayCopyCount*b.requestBytes, pool.maxMessageBytes)) {
-		pool.refusalCount.Add(1)
+	limiter := b.config.Limiter
+	if !b.memory.TryChargeRequest(limiter, min(limit.GatewayCopyCount*b.requestBytes, limiter.GetMaxRequestBytes())) {
 		b.memory.Free()
 		b.isReleased, b.refusal = true, rpctypes.ErrGRPCRequestTooManyRequests
 	}

@@ -1,4 +1,4 @@
-package api
+package limit
 
 import (
 	"runtime/debug"
@@ -29,7 +29,10 @@ func TestBackpressurePausesOnlyWhileThatFreesProcessorsForApplyOrMemory(t *testi
 		synctest.Test(t, func(t *testing.T) {
 			limiter := newBackpressure(nil, func() status.Status {
 				commitIndex := uint64(time.Now().UnixNano())
-				return status.Status{CommitIndex: commitIndex, AppliedIndex: commitIndex - uint64(test.applyDelay), IsStarting: test.isStarting}
+				return status.Status{
+					CommitIndex: commitIndex, AppliedIndex: commitIndex - uint64(test.applyDelay),
+					IsStarting: test.isStarting,
+				}
 			})
 			limiter.readLoad = func() processLoad { return test.load }
 			measurePausedFraction := func() float64 {

@@ -1,4 +1,4 @@
-package api
+package gateway
 
 import (
 	"cmp"
@@ -34,9 +34,14 @@ type gatewayStream struct {
 
 // newGatewayStreamer returns the grpc.StreamClientInterceptor of the gateway, which makes each call through transport.
 func newGatewayStreamer(transport http.RoundTripper) grpc.StreamClientInterceptor {
-	return func(ctx context.Context, _ *grpc.StreamDesc, _ *grpc.ClientConn, method string, _ grpc.Streamer, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+	return func(
+		ctx context.Context, _ *grpc.StreamDesc, _ *grpc.ClientConn, method string, _ grpc.Streamer,
+		_ ...grpc.CallOption,
+	) (grpc.ClientStream, error) {
 		request, requests := grpcserver.NewRawCall(addGatewayClient(ctx), "gateway", method)
-		stream := &gatewayStream{ctx: ctx, call: getGatewayCall(ctx), requests: requests, headerReceived: make(chan struct{})}
+		stream := &gatewayStream{
+			ctx: ctx, call: getGatewayCall(ctx), requests: requests, headerReceived: make(chan struct{}),
+		}
 		stream.method = method
 		go func() {
 			response, err := transport.RoundTrip(request)
@@ -68,7 +73,9 @@ func (s *gatewayStream) SendMsg(request any) error {
 	s.call.body.startNextRequest()
 	encoded, err := wire.Codec{}.Marshal(request)
 	if err == nil {
-		_ = grpcserver.WriteRawMessage(s.requests, encoded) // It fails only if the call has ended, which RecvMsg reports.
+		_ = grpcserver.WriteRawMessage(
+			s.requests, encoded,
+		) // It fails only if the call has ended, which RecvMsg reports.
 	}
 	return err
 }
@@ -92,7 +99,7 @@ func (s *gatewayStream) RecvMsg(response any) error {
 		err = cmp.Or(grpcserver.DecodeRawStatus(s.response), io.EOF)
 		if s.method == pb.Lease_LeaseKeepAlive_FullMethodName {
 			// The requests are consumed, so the refusal is only delayed.
-			return holdRefusal(s.ctx, s.call.body.service.RequestTimeout, func() error { return err })
+			return s.call.body.config.holdRefusal(s.ctx, func() error { return err })
 		}
 		return err
 	case err != nil:

@@ -1,4 +1,4 @@
-package api
+package limit
 
 import (
 	"testing"
@@ -16,15 +16,20 @@ func TestResultsThatWaitForResponseMemoryAreBounded(t *testing.T) {
 		heldBytes   int
 		expectedErr error
 	}{
-		"below the limit":           {maxBytes - 1, mvcc.UnaccountedBytes + 1, nil},
-		"at the limit":              {maxBytes, mvcc.UnaccountedBytes + 1, newUnreturnedResultError(errResponseMemoryExhausted)},
+		"below the limit": {maxBytes - 1, mvcc.UnaccountedBytes + 1, nil},
+		"at the limit": {
+			maxBytes, mvcc.UnaccountedBytes + 1, NewUnreturnedResultError(errResponseMemoryExhausted),
+		},
 		"small result at the limit": {maxBytes, mvcc.UnaccountedBytes, nil},
 	} {
-		limiter := &readLimiter{maxWaitingResultBytes: maxBytes, slots: newScanSlots(), waitingReads: prometheus.NewGauge(prometheus.GaugeOpts{})}
+		limiter := &Limiter{
+			maxWaitingResultBytes: maxBytes, slots: newScanSlots(),
+			waitingReads: prometheus.NewGauge(prometheus.GaugeOpts{}),
+		}
 		limiter.pools[largeClass] = &memoryPool{}
 		limiter.waitingResultBytes.Store(test.otherBytes)
 		attemptCount := 0
-		err := limiter.newReservation(t.Context()).completeWrite(func() int { return test.heldBytes }, func() error {
+		err := limiter.NewReservation(t.Context(), nil).CompleteWrite(func() int { return test.heldBytes }, func() error {
 			attemptCount++
 			if attemptCount == 1 {
 				return mvcc.ErrBudgetExceeded

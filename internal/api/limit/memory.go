@@ -1,4 +1,4 @@
-package api
+package limit
 
 import (
 	"cmp"
@@ -41,8 +41,8 @@ type memoryPool struct {
 	waiterCount, refusalCount atomic.Int64
 	// grantCount tells a waiter that the queue advances.
 	grantCount atomic.Int64
-	// stepCount rises while a read or a transfer advances with memory of the pool. forwardedCount is the number of calls
-	// that hold some while an upstream server answers them.
+	// stepCount rises while a read or a transfer advances with memory of the pool. forwardedCount is the number of
+	// calls that hold some while an upstream server answers them.
 	stepCount, forwardedCount atomic.Int64
 	usedBytes                 prometheus.Gauge
 }
@@ -66,15 +66,15 @@ func newResponsePools(config Config) [classCount]*memoryPool {
 	}
 }
 
-// allocation is memory that was taken from a pool. The zero value is empty.
-type allocation struct {
+// Allocation is memory that was taken from a pool. The zero value is empty.
+type Allocation struct {
 	pool      *memoryPool
 	sizeBytes int
 }
 
 // waitForAllocation serves clients in turn. It fails if no caller was served during a period of timeout in which no
 // holder advanced either, or during maxMemoryTimeoutCount periods.
-func (p *memoryPool) waitForAllocation(ctx context.Context, sizeBytes int, timeout time.Duration) (allocation, error) {
+func (p *memoryPool) waitForAllocation(ctx context.Context, sizeBytes int, timeout time.Duration) (Allocation, error) {
 	p.waiterCount.Add(1)
 	defer p.waiterCount.Add(-1)
 	waitCtx, cancel := context.WithCancel(ctx)
@@ -97,15 +97,15 @@ func (p *memoryPool) waitForAllocation(ctx context.Context, sizeBytes int, timeo
 	}()
 	err := p.available.Acquire(waitCtx, int64(sizeBytes))
 	if err != nil {
-		return allocation{}, cmp.Or(ctx.Err(), errResponseMemoryExhausted)
+		return Allocation{}, cmp.Or(ctx.Err(), errResponseMemoryExhausted)
 	}
 	p.grantCount.Add(1)
 	p.usedBytes.Add(float64(sizeBytes))
-	return allocation{p, sizeBytes}, nil
+	return Allocation{p, sizeBytes}, nil
 }
 
 // tryGrow makes a an allocation of sizeBytes in pool, if that needs no wait.
-func (a *allocation) tryGrow(pool *memoryPool, sizeBytes int) bool {
+func (a *Allocation) tryGrow(pool *memoryPool, sizeBytes int) bool {
 	addedBytes := sizeBytes
 	if pool == a.pool {
 		addedBytes -= a.sizeBytes
@@ -117,19 +117,19 @@ func (a *allocation) tryGrow(pool *memoryPool, sizeBytes int) bool {
 	if pool != a.pool {
 		a.shrinkTo(0)
 	}
-	*a = allocation{pool, sizeBytes}
+	*a = Allocation{pool, sizeBytes}
 	return true
 }
 
 // recordStep tells the waiters of the pool that the holder of a advances.
-func (a *allocation) recordStep() {
+func (a *Allocation) recordStep() {
 	if a.pool != nil {
 		a.pool.stepCount.Add(1)
 	}
 }
 
 // addForwardedCalls changes the forwardedCount of the pool of a, if it has one.
-func (a *allocation) addForwardedCalls(callCount int64) {
+func (a *Allocation) addForwardedCalls(callCount int64) {
 	if a.pool != nil {
 		a.pool.forwardedCount.Add(callCount)
 		a.recordStep()
@@ -137,7 +137,7 @@ func (a *allocation) addForwardedCalls(callCount int64) {
 }
 
 // shrinkTo returns all but sizeBytes to the pool.
-func (a *allocation) shrinkTo(sizeBytes int) {
+func (a *Allocation) shrinkTo(sizeBytes int) {
 	excessBytes := a.sizeBytes - sizeBytes
 	if excessBytes <= 0 {
 		return
@@ -149,3 +149,6 @@ func (a *allocation) shrinkTo(sizeBytes int) {
 		a.pool = nil
 	}
 }
+
+// Release returns all memory of a to its pool.
+func (a *Allocation) Release() { a.shrinkTo(0) }

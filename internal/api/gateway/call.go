@@ -1,26 +1,28 @@
-package api
+package gateway
 
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
-const (
-	// gatewayCopyCount is the memory of a message in the gateway, in multiples of its received size. It is received,
-	// decoded, and encoded again.
-	gatewayCopyCount = 3
-)
+const refusalRetryInterval = 100 * time.Millisecond
+
+// Calls maps each value of rpcmeta.GatewayCallKey that is in use to its HTTP request. The zero value is empty.
+type Calls struct{ byID sync.Map }
 
 // gatewayCall is the http.ResponseWriter of one request of the gateway, and holds the memory of its response.
 type gatewayCall struct {
@@ -34,11 +36,11 @@ type gatewayCall struct {
 	writeLargeResponse func()
 	hasWrittenHeader   bool
 	// chunkMemory is set while a response of a watch must be written as one HTTP/1 chunk.
-	chunkMemory *delivery
+	chunkMemory *limit.Delivery
 	isHTTP1     bool
 
 	mutex    sync.Mutex // Guards the fields below.
-	memory   *delivery
+	memory   *limit.Delivery
 	hasEnded bool
 }
 
@@ -48,12 +50,11 @@ func getGatewayCall(ctx context.Context) *gatewayCall {
 	return ctx.Value(gatewayCallContextKey{}).(*gatewayCall)
 }
 
-// trackGatewayCalls returns a handler that passes a gatewayCall to next, as the writer and in the request's context.
-// maxRequestBytes limits the JSON of each request in a body.
-func (s *service) trackGatewayCalls(next http.Handler, maxRequestBytes int) http.Handler {
+// trackCalls returns a handler that passes a gatewayCall to next, as the writer and in the request's context.
+func (c *Config) trackCalls(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		call := &gatewayCall{ResponseWriter: writer, ctx: request.Context(), isHTTP1: request.ProtoMajor == 1}
-		call.body = gatewayBody{ReadCloser: request.Body, call: call, service: s, maxRequestBytes: maxRequestBytes}
+		call.body = gatewayBody{ReadCloser: request.Body, call: call, config: c}
 		call.body.hasUnreadBytes.Store(request.ContentLength != 0)
 		defer call.releaseMemory()
 		defer call.releaseChunk()
@@ -64,31 +65,28 @@ func (s *service) trackGatewayCalls(next http.Handler, maxRequestBytes int) http
 	})
 }
 
-// linkGatewayCall is the grpc.UnaryClientInterceptor of the gateway. No other client can guess the identifier.
-func (l *readLimiter) linkGatewayCall(
-	ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+// linkCall is the grpc.UnaryClientInterceptor of the gateway. No other client can guess the identifier.
+func (c *Config) linkCall(
+	ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker,
+	options ...grpc.CallOption,
 ) error {
 	id, call := rand.Text(), getGatewayCall(ctx)
 	defer call.body.releaseMemory()
 	if err := call.body.getRefusal(); err != nil {
 		return err // What followed the request in the body was refused, so its charge is gone.
 	}
-	l.gatewayCalls.Store(id, call)
-	defer l.gatewayCalls.Delete(id)
+	c.Calls.byID.Store(id, call)
+	defer c.Calls.byID.Delete(id)
 	ctx = metadata.AppendToOutgoingContext(addGatewayClient(ctx), rpcmeta.GatewayCallKey, id)
-	return holdRefusal(ctx, call.body.service.RequestTimeout, func() error {
+	return c.holdRefusal(ctx, func() error {
 		return invoke(ctx, method, request, response, connection, options...)
 	})
 }
 
-// findGatewayCall returns nil unless ctx belongs to a unary call of this server's gateway.
-func (l *readLimiter) findGatewayCall(ctx context.Context) *gatewayCall {
-	return l.findGatewayCallByID(metadata.ValueFromIncomingContext(ctx, rpcmeta.GatewayCallKey))
-}
-
-func (l *readLimiter) findGatewayCallByID(ids []string) *gatewayCall {
+// FindCall returns nil unless one of ids, the values of rpcmeta.GatewayCallKey, belongs to a call of the gateway.
+func (c *Calls) FindCall(ids []string) limit.GatewayCall {
 	for _, id := range ids {
-		call, isFound := l.gatewayCalls.Load(id)
+		call, isFound := c.byID.Load(id)
 		if isFound {
 			return call.(*gatewayCall)
 		}
@@ -96,15 +94,15 @@ func (l *readLimiter) findGatewayCallByID(ids []string) *gatewayCall {
 	return nil
 }
 
-// holdMemory takes over memory until the end of the HTTP request, and leaves it empty.
-func (c *gatewayCall) holdMemory(stalls *stallPolicy, memory *allocation) {
+// HoldMemory implements limit.GatewayCall.
+func (c *gatewayCall) HoldMemory(memory *limit.Allocation) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.hasEnded || c.memory != nil {
-		memory.shrinkTo(0)
+		memory.Release()
 		return
 	}
-	c.memory = stalls.startDelivery(c, memory)
+	c.memory = c.body.config.Limiter.StartDelivery(c, memory)
 }
 
 func (c *gatewayCall) releaseMemory() {
@@ -139,7 +137,7 @@ func (c *gatewayCall) Write(data []byte) (totalBytes int, err error) {
 	}
 	c.isWriting.Store(true)
 	defer c.isWriting.Store(false)
-	maxPartBytes := progressStepBytes
+	maxPartBytes := limit.ProgressStepBytes
 	if c.chunkMemory != nil {
 		maxPartBytes = max(maxPartBytes, len(data))
 	}
@@ -157,12 +155,12 @@ func (c *gatewayCall) Write(data []byte) (totalBytes int, err error) {
 // Unwrap lets an http.ResponseController flush the writer.
 func (c *gatewayCall) Unwrap() http.ResponseWriter { return c.ResponseWriter }
 
-// GetProgress implements transfer.
+// GetProgress implements limit.Transfer.
 func (c *gatewayCall) GetProgress() (transferredBytes int, isWaiting bool) {
 	return int(c.writtenBytes.Load() + c.body.readBytes.Load()), c.isWriting.Load() || c.body.isReading.Load()
 }
 
-// DisconnectClient implements transfer.
+// DisconnectClient implements limit.Transfer.
 func (c *gatewayCall) DisconnectClient() {
 	stream := grpcserver.FindStream(c.ctx)
 	if stream != nil {
@@ -181,11 +179,11 @@ func (c *gatewayCall) DisconnectClient() {
 // tryReserveChunk reports whether a watch response of sizeBytes can be written as one chunk, which clients such as
 // etcd3gw decode by itself. The limit covers an event with two values of the largest size.
 func (c *gatewayCall) tryReserveChunk(sizeBytes int) bool {
-	var memory allocation
-	s := c.body.service
-	if c.isHTTP1 && sizeBytes <= 2*(s.MaxRequestBytes+receiveMarginBytes) &&
-		memory.tryGrow(s.reads.pools[largeClass], gatewayCopyCount*sizeBytes) {
-		c.chunkMemory = s.stalls.startDelivery(c, &memory)
+	var memory limit.Allocation
+	config := c.body.config
+	if c.isHTTP1 && sizeBytes <= 2*config.MaxReceiveBytes &&
+		config.Limiter.TryChargeResponse(&memory, limit.GatewayCopyCount*sizeBytes) {
+		c.chunkMemory = config.Limiter.StartDelivery(c, &memory)
 	}
 	return c.chunkMemory != nil
 }
@@ -194,5 +192,20 @@ func (c *gatewayCall) releaseChunk() {
 	if c.chunkMemory != nil {
 		c.chunkMemory.Free()
 		c.chunkMemory = nil
+	}
+}
+
+// holdRefusal repeats call until it is not refused or RequestTimeout has passed. etcd leaves
+// such calls unanswered, and JSON clients such as Patroni select another endpoint only after their own timeout.
+func (c *Config) holdRefusal(ctx context.Context, call func() error) error {
+	for deadline := time.Now().Add(c.RequestTimeout); ; time.Sleep(refusalRetryInterval) {
+		err := call()
+		isRefused := c.IsRefusal(err) || errors.Is(err, rpctypes.ErrGRPCNoLeader)
+		if !isRefused || ctx.Err() != nil || time.Now().After(deadline) {
+			return err
+		}
+		if pairs, _ := metadata.FromOutgoingContext(ctx); len(pairs.Get(rpctypes.MetadataRequireLeaderKey)) > 0 {
+			return err
+		}
 	}
 }

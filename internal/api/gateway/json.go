@@ -1,4 +1,4 @@
-package api
+package gateway
 
 import (
 	"bufio"
@@ -43,7 +43,10 @@ type jsonConverter struct {
 // writeJSONResult writes the next sizeBytes of input, which have the type of the empty message, as a line of a stream
 // without its terminator. After an error, the output is no complete JSON value.
 func writeJSONResult(output io.Writer, input io.Reader, sizeBytes int, message proto.Message) error {
-	c := &jsonConverter{input: bufio.NewReader(io.LimitReader(input, int64(sizeBytes))), output: bufio.NewWriterSize(output, maxJSONPartBytes)}
+	c := &jsonConverter{
+		input:  bufio.NewReader(io.LimitReader(input, int64(sizeBytes))),
+		output: bufio.NewWriterSize(output, maxJSONPartBytes),
+	}
 	c.writeText(`{"result":`)
 	err := c.convertMessage(message.ProtoReflect(), sizeBytes)
 	if err != nil {
@@ -66,8 +69,8 @@ func (c *jsonConverter) ReadByte() (byte, error) {
 
 func (c *jsonConverter) writeText(text string) { _, _ = c.output.WriteString(text) } // The next Write reports the error.
 
-// convertMessage writes list elements and large fields as they arrive, and then the others, which it collects in message.
-// The elements of a list must be adjacent.
+// convertMessage writes list elements and large fields as they arrive, and then the others, which it collects in
+// message. The elements of a list must be adjacent.
 func (c *jsonConverter) convertMessage(message protoreflect.Message, sizeBytes int) error {
 	var previous protoreflect.FieldDescriptor
 	var collected []byte
@@ -88,7 +91,8 @@ func (c *jsonConverter) convertMessage(message protoreflect.Message, sizeBytes i
 				number, message.Descriptor().Name(), wireType, value, endOffset-c.offset)
 		case field == nil:
 			_, err = io.CopyN(io.Discard, c, int64(value))
-		case field.Message() == nil && field.Kind() != protoreflect.BytesKind, !field.IsList() && value <= maxJSONPartBytes:
+		case field.Message() == nil && field.Kind() != protoreflect.BytesKind, !field.IsList() &&
+			value <= maxJSONPartBytes:
 			content := make([]byte, value)
 			_, err = io.ReadFull(c, content)
 			collected = protowire.AppendBytes(protowire.AppendVarint(collected, tag), content)
@@ -122,7 +126,9 @@ func (c *jsonConverter) readFieldStart() (tag, value uint64, err error) {
 }
 
 // convertField writes one value of field, which holds bytes or messages.
-func (c *jsonConverter) convertField(parent protoreflect.Message, field protoreflect.FieldDescriptor, sizeBytes int) error {
+func (c *jsonConverter) convertField(
+	parent protoreflect.Message, field protoreflect.FieldDescriptor, sizeBytes int,
+) error {
 	if field.Message() == nil {
 		c.writeText(`"`)
 		defer c.writeText(`"`)

@@ -1,4 +1,4 @@
-package api
+package gateway
 
 import (
 	"context"
@@ -15,14 +15,15 @@ import (
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
-// loopback lets a server call itself through its whole pipeline.
-type loopback struct {
+// Loopback lets a server call itself through its whole pipeline.
+type Loopback struct {
 	listener *bufconn.Listener
-	// connection opens at its first call, whose context must be from newLoopbackContext.
-	connection *grpc.ClientConn
+	// Connection opens at its first call, whose context must be from NewLoopbackContext.
+	Connection *grpc.ClientConn
 }
 
-func newLoopback(maxResponseBytes int) loopback {
+// NewLoopback returns a loopback whose calls wait until a server accepts from GetListener.
+func NewLoopback(maxResponseBytes int) Loopback {
 	listener := bufconn.Listen(gatewayBufferBytes)
 	connection, err := grpc.NewClient(
 		"passthrough:loopback",
@@ -38,11 +39,14 @@ func newLoopback(maxResponseBytes int) loopback {
 	if err != nil {
 		panic(fmt.Sprint("create the loopback connection from constant options: ", err))
 	}
-	return loopback{listener, connection}
+	return Loopback{listener, connection}
 }
 
-// newLoopbackContext returns the context for calls on behalf of the incoming call of ctx.
-func newLoopbackContext(ctx context.Context) context.Context {
+// GetListener returns the listener of the connections of l and of the gateway.
+func (l Loopback) GetListener() net.Listener { return gatewayListener{l.listener} }
+
+// NewLoopbackContext returns the context for calls on behalf of the incoming call of ctx.
+func NewLoopbackContext(ctx context.Context) context.Context {
 	pairs := metadata.MD{rpcmeta.CallerKey: grpcserver.GetStream(ctx).EncodeCredentials()}
 	if rpcmeta.RequiresLeader(ctx) {
 		pairs.Set(rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)

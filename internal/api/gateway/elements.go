@@ -1,4 +1,4 @@
-package api
+package gateway
 
 import (
 	"strings"
@@ -11,20 +11,19 @@ import (
 // gatewayElementBytes is the overhead of a key or lease in each of the gateway's copies, as in a read of the store.
 const gatewayElementBytes = 96
 
-// estimateElementBytes returns what a forwarded response of method needs in addition to its encoded size. That is zero,
-// and getEncoding is not called, unless r belongs to a call of the gateway.
-func (r *reservation) estimateElementBytes(method string, getEncoding func() []byte) int {
-	if r.gateway == nil {
-		return 0
-	}
-	descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(strings.ReplaceAll(method[1:], "/", ".")))
+// EstimateElementBytes implements limit.GatewayCall.
+func (*gatewayCall) EstimateElementBytes(method string, encoded []byte) int {
+	descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(
+		protoreflect.FullName(strings.ReplaceAll(method[1:], "/", ".")),
+	)
 	if err != nil {
 		panic("find the descriptor of the gateway's method " + method + ": " + err.Error())
 	}
-	return gatewayElementBytes * countListElements(descriptor.(protoreflect.MethodDescriptor).Output(), getEncoding())
+	return gatewayElementBytes * countListElements(descriptor.(protoreflect.MethodDescriptor).Output(), encoded)
 }
 
-// countListElements returns the number of elements in the repeated fields of encoded, at any depth, up to a malformed field.
+// countListElements returns the number of elements in the repeated fields of encoded, at any depth, up to a malformed
+// field.
 func countListElements(message protoreflect.MessageDescriptor, encoded []byte) (elementCount int) {
 	for len(encoded) > 0 {
 		number, wireType, fieldBytes := protowire.ConsumeField(encoded)

@@ -1,4 +1,6 @@
-package api
+// Package gateway serves the etcd API as JSON over HTTP. It calls its own gRPC server over in-memory connections, so
+// the admission, limits and routing of gRPC calls apply.
+package gateway
 
 import (
 	"cmp"
@@ -7,23 +9,25 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"go.etcd.io/etcd/api/v3/etcdserverpb/gw"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 const (
-	// gatewayBufferBytes is the size of the in-memory connection's buffer, and of each unary call's flow control window.
+	// gatewayBufferBytes is the size of the in-memory connection's buffer, and of each unary call's flow control
+	// window.
 	gatewayBufferBytes = 256 << 10
 	// jsonBytesPerRequestByte covers base64 and the names of fields.
 	jsonBytesPerRequestByte = 2
@@ -31,21 +35,34 @@ const (
 	gatewayStreamWindowBytes = 64 << 10
 )
 
-// newGateway returns etcd's JSON gateway. It calls the server over connections to listener, which its first requests
-// open, so the admission, limits and forwarding of gRPC calls apply.
-func newGateway(
-	listener *bufconn.Listener, base *service, maxReceiveBytes int,
-) (handler http.Handler, closeGateway func() error) {
+// Config configures a gateway.
+type Config struct {
+	Limiter *limit.Limiter
+	// Calls lets the gRPC server find the HTTP request of a unary call.
+	Calls *Calls
+	// MaxReceiveBytes is the size of the largest gRPC request that the server receives.
+	MaxReceiveBytes int
+	// A call is repeated for up to RequestTimeout while IsRefusal reports that the server could not route it.
+	RequestTimeout time.Duration
+	IsRefusal      func(error) bool
+}
+
+// NewHandler returns the gateway. Its first requests open connections to loopback.
+func NewHandler(loopback Loopback, config *Config) (handler http.Handler, closeGateway func() error) {
+	listener := loopback.listener
 	streamTransport := &http.Transport{
-		Protocols: new(http.Protocols), DisableCompression: true, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: gatewayStreamWindowBytes},
+		Protocols: new(http.Protocols), DisableCompression: true,
+		HTTP2:       &http.HTTP2Config{MaxReceiveBufferPerStream: gatewayStreamWindowBytes},
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return listener.DialContext(ctx) },
 	}
 	streamTransport.Protocols.SetUnencryptedHTTP2(true)
 	connection, err := grpc.NewClient("passthrough:gateway",
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }),
+		grpc.WithContextDialer(
+			func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) },
+		),
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(gatewayBufferBytes),
-		grpc.WithUnaryInterceptor(base.reads.linkGatewayCall), grpc.WithStreamInterceptor(newGatewayStreamer(streamTransport)),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(base.reads.getMaxResponseBytes())))
+		grpc.WithUnaryInterceptor(config.linkCall), grpc.WithStreamInterceptor(newGatewayStreamer(streamTransport)),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(config.Limiter.GetMaxResponseBytes())))
 	mux := runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, gatewayMarshaler{&runtime.JSONPb{
 			MarshalOptions: gatewayJSONOptions, UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
@@ -64,7 +81,7 @@ func newGateway(
 	if err != nil {
 		panic(fmt.Sprint("create the JSON gateway from constant options: ", err))
 	}
-	return base.trackGatewayCalls(mux, jsonBytesPerRequestByte*maxReceiveBytes), connection.Close
+	return config.trackCalls(mux), connection.Close
 }
 
 // nameGatewayCaller returns the metadata that follows any caller whom the client has named itself.
@@ -105,7 +122,10 @@ func addGatewayClient(ctx context.Context) context.Context {
 
 // writeGatewayError is the runtime.ErrorHandlerFunc. The generated handlers report a refused body as a malformed one.
 func writeGatewayError(
-	ctx context.Context, mux *runtime.ServeMux, marshaler runtime.Marshaler, writer http.ResponseWriter, request *http.Request, err error,
+	ctx context.Context, mux *runtime.ServeMux, marshaler runtime.Marshaler, writer http.ResponseWriter,
+	request *http.Request, err error,
 ) {
-	runtime.DefaultHTTPErrorHandler(ctx, mux, marshaler, writer, request, cmp.Or(getGatewayCall(request.Context()).body.getRefusal(), err))
+	runtime.DefaultHTTPErrorHandler(
+		ctx, mux, marshaler, writer, request, cmp.Or(getGatewayCall(request.Context()).body.getRefusal(), err),
+	)
 }

@@ -1,4 +1,4 @@
-package api
+package limit
 
 import (
 	"context"
@@ -18,13 +18,14 @@ const (
 	valueCopyCost = 64
 	// rangeCost is that of a comparison, a read or a deletion of an unknown number of keys.
 	rangeCost = 256
-	// A write above maxOrdinaryCost is expensive. maxPendingCost bounds those that a member has in the log.
-	maxOrdinaryCost = 8
-	maxPendingCost  = 4096
+	// MaxOrdinaryCost is the cost above which a write is expensive.
+	MaxOrdinaryCost = 8
+	// maxPendingCost bounds the expensive writes that a member has in the log.
+	maxPendingCost = 4096
 )
 
-// estimateCost returns the highest cost of an execution of request.
-func estimateCost(request *pb.TxnRequest) (cost int) {
+// EstimateCost returns the highest cost of an execution of request.
+func EstimateCost(request *pb.TxnRequest) (cost int) {
 	for _, branch := range [][]*pb.RequestOp{request.GetSuccess(), request.GetFailure()} {
 		branchCost := 0
 		for _, op := range branch {
@@ -45,7 +46,7 @@ func estimateCost(request *pb.TxnRequest) (cost int) {
 func estimateOperationCost(op *pb.RequestOp) int {
 	switch {
 	case op.GetRequestTxn() != nil:
-		return max(1, estimateCost(op.GetRequestTxn()))
+		return max(1, EstimateCost(op.GetRequestTxn()))
 	case op.GetRequestPut().GetIgnoreValue():
 		return valueCopyCost
 	case len(op.GetRequestRange().GetRangeEnd())+len(op.GetRequestDeleteRange().GetRangeEnd()) > 0:
@@ -55,13 +56,13 @@ func estimateOperationCost(op *pb.RequestOp) int {
 	}
 }
 
-// countScannedKeys returns the cost that estimateCost omits: the keys beyond rangeCost that the comparisons and deletions
-// of request would visit now. It stops at maxPendingCost.
-func (s *service) countScannedKeys(request *pb.TxnRequest) (keyCount int) {
+// CountScannedKeys returns the cost that EstimateCost omits: the keys beyond rangeCost that the comparisons and
+// deletions of request would visit now. It stops at maxPendingCost.
+func CountScannedKeys(store *mvcc.Store, request *pb.TxnRequest) (keyCount int) {
 	addRange := func(key, rangeEnd []byte) {
 		if len(rangeEnd) > 0 && keyCount < maxPendingCost {
 			// After an error, the write has only its estimated cost.
-			response, _ := s.Backend.GetStore().Range(&pb.RangeRequest{Key: key, RangeEnd: rangeEnd, CountOnly: true})
+			response, _ := store.Range(&pb.RangeRequest{Key: key, RangeEnd: rangeEnd, CountOnly: true})
 			keyCount += max(int(response.GetCount())-rangeCost, 0)
 		}
 	}
@@ -81,48 +82,27 @@ func (s *service) countScannedKeys(request *pb.TxnRequest) (keyCount int) {
 	return keyCount
 }
 
-// costLimiter makes expensive writes wait outside the proposal queue, so that other writes overtake them.
-type costLimiter struct {
-	member        Member
+// CostLimiter makes expensive writes wait outside the proposal queue, so that other writes overtake them.
+type CostLimiter struct {
 	available     *admission.FairSemaphore
 	waitingWrites prometheus.Gauge
 }
 
-func newCostLimiter(config Config) *costLimiter {
-	return &costLimiter{
-		member: config.Member, available: admission.NewFairSemaphore(maxPendingCost),
+// NewCostLimiter registers the metric of the result.
+func NewCostLimiter(config Config) *CostLimiter {
+	return &CostLimiter{
+		available: admission.NewFairSemaphore(maxPendingCost),
 		waitingWrites: promauto.With(config.Registry).NewGauge(prometheus.GaugeOpts{
-			Name: "revstore_expensive_writes_waiting", Help: "Expensive writes that wait for earlier ones to be applied.",
+			Name: "revstore_expensive_writes_waiting",
+			Help: "Expensive writes that wait for earlier ones to be applied.",
 		}),
 	}
 }
 
-// executeCommand counts cost until command is applied, also if ctx ends earlier.
-func (l *costLimiter) executeCommand(ctx context.Context, command []byte, cost int) (any, error) {
+// AcquireCost waits until a write of cost may be proposed. The caller must call release once that is applied.
+func (l *CostLimiter) AcquireCost(ctx context.Context, cost int) (release func(), err error) {
 	weight := int64(min(cost, maxPendingCost))
 	l.waitingWrites.Inc()
-	err := l.available.Acquire(ctx, weight)
-	l.waitingWrites.Dec()
-	if err != nil {
-		return nil, err
-	}
-	return executeAndRelease(ctx, l.member, command, func() { l.available.Release(weight) })
-}
-
-// executeAndRelease calls release when command has been applied or has failed, which can be after ctx has ended.
-func executeAndRelease(ctx context.Context, member Member, command []byte, release func()) (any, error) {
-	var response any
-	applied := make(chan error, 1)
-	member.QueueProposal(ctx, command, func(result mvcc.Result, err error) {
-		release()
-		response, err = unpackResult(result, err)
-		applied <- err
-	})
-	member.FlushProposals()
-	select {
-	case err := <-applied:
-		return response, err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	defer l.waitingWrites.Dec()
+	return func() { l.available.Release(weight) }, l.available.Acquire(ctx, weight)
 }

@@ -1,4 +1,4 @@
-package api
+package limit
 
 import (
 	"context"
@@ -11,8 +11,8 @@ import (
 // unscheduledWork is the work, in the unit of storage.Meter, up to which a read needs no slot.
 const unscheduledWork = 128 << 10
 
-// Beyond unscheduledScansPerProcessor running scans, each needs a slot whatever its work. A scan has buffers of twice its
-// work, and any number can be in progress while the garbage collector delays their allocations.
+// Beyond unscheduledScansPerProcessor running scans, each needs a slot whatever its work. A scan has buffers of twice
+// its work, and any number can be in progress while the garbage collector delays their allocations.
 const unscheduledScansPerProcessor = 4
 
 // maxClassWork is the work up to which a scan belongs to each sizeClass: a few milliseconds, and about a hundred.

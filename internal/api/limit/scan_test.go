@@ -1,4 +1,4 @@
-package api
+package limit
 
 import (
 	"runtime"
@@ -11,12 +11,12 @@ import (
 
 func TestShortScansThatRunAtOnceAreLimited(t *testing.T) {
 	const unscheduledCount = 8
-	limiter := &readLimiter{slots: newScanSlots(), maxUnscheduledScanCount: unscheduledCount}
+	limiter := &Limiter{slots: newScanSlots(), maxUnscheduledScanCount: unscheduledCount}
 	// Each scan starts the next one before it ends.
 	var countNestedScans func(remainingCount int) int
 	countNestedScans = func(remainingCount int) (runningCount int) {
-		budget := limiter.newReservation(t.Context())
-		err := budget.tryRead(func() error {
+		budget := limiter.NewReservation(t.Context(), nil)
+		err := budget.TryRead(func() error {
 			err := budget.AddWork(1)
 			if err == nil && remainingCount > 0 {
 				runningCount = 1 + countNestedScans(remainingCount-1)

@@ -1,4 +1,4 @@
-package api
+package limit
 
 import (
 	"testing"
@@ -14,7 +14,7 @@ import (
 func TestWaitForMemoryTimesOutOnlyWithoutProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = 7 * time.Second
-		pool := newMemoryPool(Config{}.applyDefaults(), "test", membudget.LargeResponses, 1)
+		pool := newMemoryPool(Config{}, "test", membudget.LargeResponses, 1)
 		var group errgroup.Group
 		for range 100 {
 			group.Go(func() error {
@@ -26,7 +26,7 @@ func TestWaitForMemoryTimesOutOnlyWithoutProgress(t *testing.T) {
 		}
 		require.NoError(t, group.Wait())
 
-		require.True(t, new(allocation).tryGrow(pool, pool.maxMessageBytes))
+		require.True(t, new(Allocation).tryGrow(pool, pool.maxMessageBytes))
 		_, err := pool.waitForAllocation(t.Context(), 1, timeout)
 		require.ErrorIs(t, err, errResponseMemoryExhausted)
 	})

@@ -1,4 +1,4 @@
-package api
+package limit
 
 import (
 	"runtime"
@@ -21,8 +21,8 @@ const (
 // The sockets are examined only after a reader has waited minReaderDelay, which shows a shortage of processors.
 const minReaderDelay = time.Millisecond
 
-// intakeLimiter admits calls on the readers of all connections. See journal/overload.md.
-type intakeLimiter struct {
+// CallLimiter admits calls on the readers of all connections. See journal/overload.md.
+type CallLimiter struct {
 	controller          *admission.Controller
 	yields              prometheus.Counter
 	estimateUnreadCalls func() int
@@ -32,16 +32,21 @@ type intakeLimiter struct {
 	wasReaderDelayed bool
 }
 
-func newIntakeLimiter(config Config) *intakeLimiter {
-	return &intakeLimiter{controller: config.Admission, yields: promauto.With(config.Registry).NewCounter(prometheus.CounterOpts{
-		Name: "revstore_reader_yields_total", Help: "Times that the readers of all connections let the other goroutines run.",
-	})}
+// NewCallLimiter takes that method of the grpcserver.Server.
+func NewCallLimiter(config Config, estimateUnreadCalls func() int) *CallLimiter {
+	return &CallLimiter{
+		controller: config.Admission, estimateUnreadCalls: estimateUnreadCalls,
+		yields: promauto.With(config.Registry).NewCounter(prometheus.CounterOpts{
+			Name: "revstore_reader_yields_total",
+			Help: "Times that the readers of all connections let the other goroutines run.",
+		}),
+	}
 }
 
-// admitHeaders reports whether a new call of method is admitted.
-func (l *intakeLimiter) admitHeaders(method string, client *admission.Client) bool {
+// AdmitHeaders reports whether a new call is admitted.
+func (l *CallLimiter) AdmitHeaders(isWrite bool, client *admission.Client) bool {
 	l.yieldIfDue()
-	if !l.controller.AdmitHeaders(methodPolicies[method].isWrite && !l.controller.IsExemptFromEarlyRefusal(client)) {
+	if !l.controller.AdmitHeaders(isWrite && !l.controller.IsExemptFromEarlyRefusal(client)) {
 		l.work.Add(1)
 		return false
 	}
@@ -51,7 +56,7 @@ func (l *intakeLimiter) admitHeaders(method string, client *admission.Client) bo
 
 // yieldIfDue suspends the readers of all connections until the runnable goroutines have had a turn. A reader with a
 // backlog never blocks, so it uses whole time slices, and apply would wait behind them all.
-func (l *intakeLimiter) yieldIfDue() {
+func (l *CallLimiter) yieldIfDue() {
 	if l.work.Load() < workPerYield {
 		return
 	}

@@ -1,4 +1,4 @@
-package api
+package limit
 
 import (
 	"runtime/metrics"
@@ -35,11 +35,13 @@ func readProcessLoad() processLoad {
 	}
 	metrics.Read(samples)
 	getValue := func(index int) uint64 { return samples[index].Value.Uint64() }
-	return processLoad{lacksProcessors: getValue(0) >= getValue(1), exceedsMemoryLimit: getValue(2)-getValue(3) > getValue(4)}
+	return processLoad{
+		lacksProcessors: getValue(0) >= getValue(1), exceedsMemoryLimit: getValue(2)-getValue(3) > getValue(4),
+	}
 }
 
-// backpressure pauses scans and the readers of busy connections while they take the processors that apply or the garbage
-// collector needs. Go's scheduler has no priorities. See journal/resource-limits.md.
+// backpressure pauses scans and the readers of busy connections while they take the processors that apply or the
+// garbage collector needs. Go's scheduler has no priorities. See journal/resource-limits.md.
 type backpressure struct {
 	getStatus     func() status.Status
 	readLoad      func() processLoad
@@ -59,7 +61,8 @@ func newBackpressure(registerer prometheus.Registerer, getStatus func() status.S
 	return &backpressure{
 		getStatus: getStatus, readLoad: readProcessLoad, startTime: time.Now(),
 		pausedSeconds: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
-			Name: "revstore_backpressure_seconds_total", Help: "Time that scans and busy connections were paused for apply or the garbage collector.",
+			Name: "revstore_backpressure_seconds_total",
+			Help: "Time that scans and busy connections were paused for apply or the garbage collector.",
 		}),
 	}
 }

@@ -1,4 +1,4 @@
-package api
+package limit
 
 import (
 	"sync"
@@ -10,12 +10,11 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
-	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 const (
-	// progressStepBytes is what a client must transfer of a message within Config.StallTimeout.
-	progressStepBytes     = 64 << 10
+	// ProgressStepBytes is what a client must transfer of a message within Config.StallTimeout.
+	ProgressStepBytes     = 64 << 10
 	stallChecksPerTimeout = 4
 )
 
@@ -27,44 +26,42 @@ type stallPolicy struct {
 
 func newStallPolicy(config Config) *stallPolicy {
 	return &stallPolicy{
-		timeout: config.StallTimeout, checkInterval: min(config.StallTimeout, config.RequestTimeout) / stallChecksPerTimeout,
+		timeout:       config.StallTimeout,
+		checkInterval: min(config.StallTimeout, config.RequestTimeout) / stallChecksPerTimeout,
 		abortedMessages: promauto.With(config.Registry).NewCounter(prometheus.CounterOpts{
-			Name: "revstore_stalled_messages_total", Help: "Messages whose connection was closed, because they held memory that others needed.",
+			Name: "revstore_stalled_messages_total",
+			Help: "Messages whose connection was closed, because they held memory that others needed.",
 		}),
 	}
 }
 
-// reserveRequest takes the memory of a large unary request. One that does not fit is refused: during a wait, the
+// ReserveRequest takes the memory of a large unary request. One that does not fit is refused: during a wait, the
 // connection would have to buffer it all the same.
-func (s *service) reserveRequest(stream *grpcserver.Stream, sizeBytes int) (release func(), err error) {
-	if s.reads.findGatewayCallByID(stream.ListMetadata(rpcmeta.GatewayCallKey)) != nil {
-		return func() {}, nil // The charge of its gatewayBody covers it.
-	}
-	var memory allocation
-	if !memory.tryGrow(s.requestMemory, min(sizeBytes, s.requestMemory.maxMessageBytes)) {
-		s.requestMemory.refusalCount.Add(1)
+func (l *Limiter) ReserveRequest(stream *grpcserver.Stream, sizeBytes int) (release func(), err error) {
+	var memory Allocation
+	if !l.TryChargeRequest(&memory, min(sizeBytes, l.GetMaxRequestBytes())) {
 		return nil, rpctypes.ErrGRPCRequestTooManyRequests
 	}
-	return s.stalls.startDelivery(stream, &memory).Free, nil
+	return l.StartDelivery(stream, &memory).Free, nil
 }
 
-// transfer is the client's side of a delivery. See the same methods of grpcserver.Stream.
-type transfer interface {
+// Transfer is the client's side of a delivery. See the same methods of grpcserver.Stream.
+type Transfer interface {
 	GetProgress() (transferredBytes int, isWaiting bool)
 	DisconnectClient()
 }
 
-// delivery owns the memory of a message that is in transit. If the client stops transferring it while other calls need
+// Delivery owns the memory of a message that is in transit. If the client stops transferring it while other calls need
 // that memory, it closes the connection, which frees the client's other messages too.
 //
 // As a mem.Buffer it is empty, and ends a response.
-type delivery struct {
+type Delivery struct {
 	mem.SliceBuffer
 	policy *stallPolicy
-	stream transfer
+	stream Transfer
 
 	mutex             sync.Mutex // Guards the fields below.
-	memory            allocation
+	memory            Allocation
 	timer             *time.Timer
 	stalledCheckCount int
 	// stepCount is the progress of the stream, and refusalCount that of the pool, at the last check.
@@ -72,27 +69,27 @@ type delivery struct {
 	refusalCount int64
 }
 
-// startDelivery takes over memory, and leaves it empty.
-func (p *stallPolicy) startDelivery(stream transfer, memory *allocation) *delivery {
-	d := &delivery{policy: p, stream: stream, memory: *memory}
-	*memory = allocation{}
+// StartDelivery takes over memory, and leaves it empty.
+func (l *Limiter) StartDelivery(stream Transfer, memory *Allocation) *Delivery {
+	d := &Delivery{policy: l.stalls, stream: stream, memory: *memory}
+	*memory = Allocation{}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.timer = time.AfterFunc(d.policy.checkInterval, d.checkProgress)
 	return d
 }
 
-// tryGrow makes d hold at least sizeBytes of pool, if that needs no wait.
-func (d *delivery) tryGrow(pool *memoryPool, sizeBytes int) bool {
+// TryChargeRequest makes d hold at least sizeBytes of the memory of requests, if that needs no wait.
+func (d *Delivery) TryChargeRequest(limiter *Limiter, sizeBytes int) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.memory.pool == nil {
 		d.timer.Reset(d.policy.checkInterval)
 	}
-	return sizeBytes <= d.memory.sizeBytes || d.memory.tryGrow(pool, sizeBytes)
+	return sizeBytes <= d.memory.sizeBytes || limiter.TryChargeRequest(&d.memory, sizeBytes)
 }
 
-func (d *delivery) checkProgress() {
+func (d *Delivery) checkProgress() {
 	if !d.scheduleNextCheck(d.stream.GetProgress()) {
 		d.policy.abortedMessages.Inc()
 		d.stream.DisconnectClient()
@@ -101,15 +98,15 @@ func (d *delivery) checkProgress() {
 }
 
 // scheduleNextCheck returns false instead if the delivery must be aborted.
-func (d *delivery) scheduleNextCheck(transferredBytes int, isWaitingForClient bool) bool {
+func (d *Delivery) scheduleNextCheck(transferredBytes int, isWaitingForClient bool) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.memory.pool == nil {
 		return true
 	}
 	d.stalledCheckCount++
-	if !isWaitingForClient || transferredBytes/progressStepBytes != d.stepCount {
-		d.stalledCheckCount, d.stepCount = 0, transferredBytes/progressStepBytes
+	if !isWaitingForClient || transferredBytes/ProgressStepBytes != d.stepCount {
+		d.stalledCheckCount, d.stepCount = 0, transferredBytes/ProgressStepBytes
 		d.memory.recordStep()
 	}
 	refusalCount := d.memory.pool.refusalCount.Load()
@@ -123,10 +120,10 @@ func (d *delivery) scheduleNextCheck(transferredBytes int, isWaitingForClient bo
 }
 
 // MarkReservedEnd implements grpcserver.ReservedEnd.
-func (*delivery) MarkReservedEnd() {}
+func (*Delivery) MarkReservedEnd() {}
 
 // Free ends the delivery, and releases its memory.
-func (d *delivery) Free() {
+func (d *Delivery) Free() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.timer.Stop()
