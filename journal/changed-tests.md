@@ -48,3 +48,13 @@ Each of these fails with the named change, which was then reverted.
 `TestCacheJoinsThePartsOfARevisionAndDiscardsThemAfterAFailure` failed once on a loaded host. Its relay dropped the second part of a revision, and failed the stream at the next response *with events*. A heartbeat came first, and declared the revision complete, which no server does. The cache rightly reported a mismatch. With 400 ms between the writes the test always failed. The relay now fails the stream at the next response of any kind. The test still fails if the cache keeps the first part.
 
 `TestProxyPassesOnRedirectOfItsMember` now has a fallback that reaches no leader, because a proxy [waits for one that does](bugs/proxy-redirects-while-fallback-works.md).
+
+## The rewind oracle, after [rare wrong plans](bugs/rewind-plans-under-races.md)
+
+| Change | Effect |
+|---|---|
+| A Secret that was deleted directly before the named Namespace needs an answer | Stricter |
+| A child whose name is in use no longer excuses the recreation of its controlled owner | Stricter |
+| An object that is no data need not be recreated if the request prunes all its owners (seed 3057374) | No plan could pass: the oracle required the object and the prune, and forbade both a dependent without owners and its collection |
+| A Job is a scheduled run by its owners before its deletion, not by those of its last version (seed 3091716) | As the rules define parents. The plan is still wrong for that history, and now has its twin |
+| The restore of a CRD need not recreate an object that its Namespace had deleted before that CRD (seed 4067278) | The requirement was meant for the cascade of the restored container. The Namespace was absent, so no plan could write the object |

@@ -10,6 +10,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 	"github.com/voskar-cloud/revstore/internal/kube/plan"
 )
 
@@ -92,4 +93,31 @@ func TestUndeleteCoversDataThatLostItsOwnersOneByOne(t *testing.T) {
 	f.deleteNamespaceInOrder(laterSecretKey)
 	f.putObject(namespaceKey, newNamespace())
 	require.Contains(t, listDecisions(f.makePlan(client.SelectKey(deploymentKey), undelete)), "create secret/later")
+}
+
+func TestSecretDeletedBeforeItsNamespaceIsChoiceWithSince(t *testing.T) {
+	f := startFixture(t)
+	const revokedKey, keptKey = "/registry/secrets/shop/revoked", "/registry/secrets/shop/kept"
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	f.putObject(keptKey, &corev1.Secret{ObjectMeta: kubetest.NewMetadata("kept")})
+	revision := f.putObject(revokedKey, &corev1.Secret{ObjectMeta: kubetest.NewMetadata("revoked")})
+	f.deletePrefix(revokedKey)
+	f.deletePrefix(deploymentKey)
+	request := kube.Request{Undelete: true, Revision: revision}
+	require.Equal(t, []string{"unchanged namespace/shop", "create secret/revoked", "create deployment/web"},
+		listDecisions(f.makePlan(client.SelectKey(namespaceKey), request)), "a live Namespace has no other deletions")
+
+	terminating := newNamespace()
+	terminating.DeletionTimestamp = new(metav1.Now())
+	f.putObject(namespaceKey, terminating)
+	f.deletePrefix(keptKey)
+	f.deletePrefix(namespaceKey)
+	choice := requireChoice(t, f.makePlan(client.SelectKey(namespaceKey), request), revokedKey, plan.ChoiceRevokedSecret)
+	require.Equal(t, []int64{revision}, choice.Revisions)
+
+	request.Filter.ExcludedKeys = []string{revokedKey}
+	require.Equal(t, []string{"create namespace/shop", "create secret/kept", "create deployment/web"},
+		listDecisions(f.makePlan(client.SelectKey(namespaceKey), request)))
+	request.Filter.ExcludedKeys, request.Includes = nil, map[string]int64{revokedKey: revision}
+	require.Contains(t, listDecisions(f.makePlan(client.SelectKey(namespaceKey), request)), "create secret/revoked")
 }

@@ -55,6 +55,14 @@ func (e *Entry) GetObject() *Object {
 	return e.Object
 }
 
+// GetUID returns "" if the version is absent or undecodable.
+func (e *Entry) GetUID() types.UID {
+	if e.GetObject() == nil {
+		return ""
+	}
+	return e.Object.Metadata.GetUID()
+}
+
 // GetModRevision returns zero if the version is absent.
 func (e *Entry) GetModRevision() int64 {
 	if e == nil {

@@ -21,18 +21,45 @@ type cascadeFinder struct {
 	deletedResources map[string][]*kube.Resource
 }
 
-// refuseCreationsInCascade makes a conflict of each creation under a live parent that a cascade has yet to reach. The
-// evaluation of a step only sees whether its own parents are terminating.
-func (p *Plan) refuseCreationsInCascade(ctx context.Context, steps []*plan.Step) error {
-	finder, isRefused := cascadeFinder{p.newEvaluation(), map[string]bool{}, map[string][]*kube.Resource{}}, false
+// newCascadeFinder returns a finder for the state after the creations among steps and, with includesPrunes, the prunes.
+func (p *Plan) newCascadeFinder(steps []*plan.Step, includesPrunes bool) cascadeFinder {
+	finder := cascadeFinder{p.newEvaluation(), map[string]bool{}, map[string][]*kube.Resource{}}
 	for _, step := range steps {
-		switch step.Action {
-		case kube.ActionCreate:
+		if step.Action == kube.ActionCreate {
 			finder.Written[step.Key], finder.live[step.Key] = step, nil
-		case kube.ActionDelete:
+		} else if step.Action == kube.ActionDelete && includesPrunes {
 			finder.isPending[step.Key] = true
 		}
 	}
+	return finder
+}
+
+// releasePrunedOwners makes the owners of recreated objects count as absent if only the plan's own prunes delete them.
+// Unlike another cascade, that one does not finish while the plan is refused.
+func (p *Plan) releasePrunedOwners(ctx context.Context, steps []*plan.Step) error {
+	before, after, prunedOwners := p.newCascadeFinder(steps, false), p.newCascadeFinder(steps, true), map[string]bool{}
+	for _, step := range steps {
+		if step.Action != kube.ActionCreate {
+			continue
+		}
+		for _, owner := range step.Source.ListOwners() {
+			key := after.FindOwnerKey(ctx, step.Ref, owner)
+			if after.isDeletionPending(ctx, key) && !before.isDeletionPending(ctx, key) {
+				prunedOwners[key] = true
+			}
+		}
+	}
+	if err := cmp.Or(before.Err, after.Err); err != nil || len(prunedOwners) == 0 {
+		return err
+	}
+	p.prunedOwners = prunedOwners
+	return p.evaluateAgain(ctx, steps)
+}
+
+// refuseCreationsInCascade makes a conflict of each creation under a live parent that a cascade has yet to reach. The
+// evaluation of a step only sees whether its own parents are terminating.
+func (p *Plan) refuseCreationsInCascade(ctx context.Context, steps []*plan.Step) error {
+	finder, isRefused := p.newCascadeFinder(steps, true), false
 	for _, step := range steps {
 		if step.Action == kube.ActionCreate && finder.isCreatedInCascade(ctx, step) {
 			step.SetFinalAction(kube.ActionConflict, "its owner, claim, Namespace or CRD is about to be deleted; "+

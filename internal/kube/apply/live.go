@@ -37,7 +37,7 @@ func (p *Plan) newEvaluation() *evaluation {
 		restoredJobs:    map[types.UID]*kube.Entry{},
 	}
 	e.Evaluation = kinds.NewEvaluation(e, p.store, p.request, p.getTime())
-	e.PlannedServices, e.Overwritten = p.plannedServices, p.overwritten
+	e.PlannedServices, e.Overwritten, e.Pruned = p.plannedServices, p.overwritten, p.prunedOwners
 	return e
 }
 

@@ -55,6 +55,8 @@ type Plan struct {
 	plannedServices map[string]bool
 	// overwritten holds the steps with Overwrites that have a source, by key.
 	overwritten map[string]*plan.Step
+	// prunedOwners holds the keys that releasePrunedOwners has found.
+	prunedOwners map[string]bool
 }
 
 func newPlan(store *scan.Store, request kube.Request, getTime func() time.Time) *Plan {
@@ -137,6 +139,9 @@ func (p *Plan) checkSteps(ctx context.Context, decoder *scan.Store, steps []*pla
 	err := p.refuseChangedSinceRestore(ctx, decoder, steps)
 	if err == nil {
 		err = p.evaluateSteps(ctx, steps)
+	}
+	if err == nil && p.request.Prune {
+		err = p.releasePrunedOwners(ctx, steps)
 	}
 	if err == nil {
 		err = p.refuseCreationsInCascade(ctx, steps)

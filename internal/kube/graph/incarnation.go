@@ -134,6 +134,18 @@ func (i *Incarnation) IsCascadeRunningAt(revision int64) bool {
 // IsReplacementOf reports whether one cascade deleted first original, which has the same key, and then the object.
 // A controller with a stale cache replaces what the garbage collector deletes.
 func (i *Incarnation) IsReplacementOf(original *Incarnation) bool {
-	return original.GetFirst().CreateRevision < i.GetFirst().CreateRevision && i.IsCascaded &&
-		original.BaseRevision == i.BaseRevision
+	return i.IsCascaded && original.BaseRevision == i.BaseRevision &&
+		original.findCascadeEntry() < i.findCascadeEntry()
+}
+
+// findCascadeEntry returns the revision in which the object's cascade first deleted it. That cascade can also delete
+// the object's recreation, but an incarnation that another request deleted does not make it the cascade's original.
+func (i *Incarnation) findCascadeEntry() int64 {
+	revision := i.DeletionRevision
+	for earlier := i.Previous; earlier != nil; earlier = earlier.Previous {
+		if earlier.BaseRevision == i.BaseRevision {
+			revision = earlier.DeletionRevision
+		}
+	}
+	return revision
 }

@@ -97,12 +97,18 @@ func newOutcomeChoice(pod kube.Ref) *plan.Choice {
 // it had not yet counted. repeatsWork also removes the results of the Pods that were deleted unfinished before that
 // cascade.
 func (h *jobHistory) computeStatus(repeatsWork bool) *batchv1.JobStatus {
-	job, revision := convertJob(h.last).DeepCopy(), h.job.BaseRevision
-	hasSucceeded := hasJobSucceeded(h.last.GetObject())
 	if repeatsWork {
 		if deletionRevision := h.findFailingDeletion(); deletionRevision != 0 {
-			revision = min(revision, deletionRevision-1)
+			return h.countResults(true, min(h.job.BaseRevision, deletionRevision-1))
 		}
+	}
+	return h.countResults(repeatsWork, h.job.BaseRevision)
+}
+
+// countResults is computeStatus with the failures that the Job had recorded at revision.
+func (h *jobHistory) countResults(repeatsWork bool, revision int64) *batchv1.JobStatus {
+	job, hasSucceeded := convertJob(h.last).DeepCopy(), hasJobSucceeded(h.last.GetObject())
+	if repeatsWork {
 		for _, pod := range h.pods {
 			if pod.hasUnknownOutcome() && h.removeSuccess(job, pod) {
 				revision, hasSucceeded = min(revision, pod.DeletionRevision-1), false
@@ -235,7 +241,8 @@ func (h *jobHistory) findFailingDeletion() (revision int64) {
 		return limit != nil && int(status.Failed)+len(getUncountedPods(status).Failed) > int(*limit)
 	}
 	// The recreated Job also counts the failures that the deleted one had not recorded.
-	if failure == nil && (exceedsLimit(&job.Status) || exceedsLimit(h.computeStatus(false))) {
+	if failure == nil && (exceedsLimit(&job.Status) || exceedsLimit(h.countResults(false, h.job.BaseRevision)) ||
+		exceedsLimit(h.countResults(true, h.job.BaseRevision))) {
 		failure = &batchv1.JobCondition{Reason: batchv1.JobReasonBackoffLimitExceeded}
 	}
 	if failure == nil || failure.Reason == batchv1.JobReasonDeadlineExceeded || h.job.IsDeletedAfter(graph.Container) {

@@ -18,7 +18,7 @@ import (
 func (e *Evaluation) FindOwnerUID(ctx context.Context, key string, oldUID types.UID) types.UID {
 	owner := cmp.Or(e.GetLive(ctx, key), e.GetResult(ctx, key))
 	switch {
-	case owner == nil || owner.IsTerminating():
+	case owner == nil || owner.IsTerminating() || e.Pruned[key]:
 		return ""
 	case owner.Object == nil:
 		return oldUID
@@ -48,6 +48,7 @@ func isCachedAsAbsent(step *plan.Step, reference metav1.OwnerReference, written 
 func (e *Evaluation) checkOwners(ctx context.Context, step *plan.Step) map[int]types.UID {
 	references, replacements := step.Source.ListOwners(), map[int]types.UID{}
 	var absentOwners []string
+	mayLoseOwners := step.MayLoseOwners || step.IsNamed
 	for index, reference := range references {
 		ownerKey := e.FindOwnerKey(ctx, step.Ref, reference)
 		ownerName := strings.ToLower(reference.Kind) + "/" + reference.Name
@@ -55,6 +56,8 @@ func (e *Evaluation) checkOwners(ctx context.Context, step *plan.Step) map[int]t
 		switch {
 		case uid == "":
 			absentOwners = append(absentOwners, ownerName)
+			mayLoseOwners = mayLoseOwners ||
+				step.Ref.IsData() && e.Pruned[ownerKey] && kube.IsSameObject(liveOwner.GetUID(), reference.UID)
 		case step.IsRolloutRecord && liveOwner == nil && e.Written[ownerKey].IsHeld:
 			step.PrecedesOwner = true
 		case uid != reference.UID:
@@ -73,7 +76,7 @@ func (e *Evaluation) checkOwners(ctx context.Context, step *plan.Step) map[int]t
 	exists := func(owner *graph.Incarnation) bool { return e.FindOwnerUID(ctx, owner.Key, owner.UID) != "" }
 	isOwnerless := len(references) > 0 && len(absentOwners) == len(references) &&
 		!slices.ContainsFunc(step.LaterOwners, exists)
-	if isOwnerless && !step.PrecedesOwner && !step.MayLoseOwners && !step.IsNamed {
+	if isOwnerless && !step.PrecedesOwner && !mayLoseOwners {
 		step.SetAction(kube.ActionSkip,
 			"the garbage collector would delete it; restore its owner %s first, or name it as the target",
 			strings.Join(absentOwners, " or "))

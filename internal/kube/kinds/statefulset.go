@@ -151,10 +151,21 @@ func classifyClaim(p *plan.Planner, claim *plan.Step) {
 		slices.ContainsFunc(claim.Deleted.Parents, func(set graph.Link) bool {
 			ordinal := claim.Ref.Name[len(trimOrdinal(claim.Ref.Name)):]
 			return set.Relation == graph.Consumer && set.GetLast().DeletionRevision == 0 &&
-				isAddedOrdinal(ordinal, set.GetLast().GetLastVersion(), nil)
+				isAddedOrdinal(ordinal, getPlannedVersion(p, set.GetLast()), nil)
 		})
 	claim.RequiresVolume = !isVolumePlanned &&
 		(claim.RequiresVolume || hasLiveReplica || !claim.IsSelected && p.IsNewer(claim.Incarnation))
+}
+
+// getPlannedVersion returns the version that the plan gives to the live StatefulSet set, or else its last one.
+func getPlannedVersion(p *plan.Planner, set *graph.Incarnation) *kube.Entry {
+	for _, step := range p.ListCandidates(set.Key) {
+		if step.ReplacesLive && step.Incarnation.GetLast() == set && step.Source.GetObject() != nil &&
+			step.Source.GetController() == nil {
+			return step.Source
+		}
+	}
+	return set.GetLastVersion()
 }
 
 // completeStatefulSet is holdRollout, and also refuses the claims of a recreated StatefulSet that are still

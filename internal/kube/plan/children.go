@@ -160,7 +160,7 @@ func (p *Planner) includeIntermediateOwners() {
 		step.ownsRecreatedObject = false
 	}
 	pending := slices.DeleteFunc(slices.Clone(p.candidates), func(step *Step) bool {
-		return !step.isWritten() || step.Overwrites
+		return !step.isWritten() || p.isNameTaken(step)
 	})
 	for ; len(pending) > 0; pending = pending[1:] {
 		for _, owner := range pending[0].Owners {

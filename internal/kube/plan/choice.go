@@ -25,6 +25,8 @@ const (
 	ChoiceFinalizedData ChoiceKind = "finalized-data"
 	// ChoiceReplicaClaim is open if the claim of a recreated replica was deleted directly, and its volume exists.
 	ChoiceReplicaClaim ChoiceKind = "replica-claim"
+	// ChoiceRevokedSecret is open if a Secret was deleted directly before the Namespace that an undelete names.
+	ChoiceRevokedSecret ChoiceKind = "revoked-secret"
 	// ChoicePodOutcome is open if a Pod exited with 0 while it was terminating.
 	ChoicePodOutcome ChoiceKind = "pod-outcome"
 	// ChoiceJobFailure is open if a Job failed only because Pods were deleted before it.
@@ -193,17 +195,24 @@ func (p *Planner) addFinalizedData() {
 	}
 }
 
-// addFinalizedOriginal adds the data that had the step's name at its base revision, if a finalizer of an ancestor of
-// the step's object can have begun the cascade that deleted it. The step's object is then its replacement.
+// addFinalizedOriginal adds the data that had the step's name at its base revision, if any finalizer in the cascade of
+// the step's object can have caused its deletion. The step's object is then its replacement.
 func (p *Planner) addFinalizedOriginal(step *Step) {
 	original := p.Graph.FindAt(step.Key, step.Deleted.BaseRevision)
 	if !step.Ref.IsData() || original == nil || original.GetLast() == step.Deleted || original.UID == "" ||
-		original.Next != nil || !original.IsCascaded || original.BaseRevision <= step.Deleted.BaseRevision ||
+		original.Next != nil || original.BaseRevision <= step.Deleted.BaseRevision ||
 		original.Removal.Restore != (graph.RestoreID{}) || !p.isPermitted(original) {
 		return
 	}
-	if ancestor := findFinalizingAncestor(step.Deleted, original.BaseRevision+1, maxOwnerDepth); ancestor != nil {
-		p.addFinalizedObject(step, original, ancestor)
+	revision := original.BaseRevision + 1
+	finalized := findFinalizingAncestor(step.Deleted, revision, maxOwnerDepth)
+	for _, object := range p.Graph.Incarnations {
+		if finalized == nil && object.BaseRevision == step.Deleted.BaseRevision && isFinalizingAt(object, revision) {
+			finalized = object
+		}
+	}
+	if finalized != nil {
+		p.addFinalizedObject(step, original, finalized)
 	}
 }
 
@@ -229,7 +238,7 @@ func findFinalizingAncestor(object *graph.Incarnation, revision int64, maxDepth 
 		if parent.Relation != graph.Owner || maxDepth == 0 {
 			continue
 		}
-		if parent.IsDeletedAt(revision) && revision <= findFinalizationEnd(parent.Incarnation) {
+		if isFinalizingAt(parent.Incarnation, revision) {
 			return parent.Incarnation
 		}
 		if ancestor := findFinalizingAncestor(parent.Incarnation, revision, maxDepth-1); ancestor != nil {
@@ -237,6 +246,11 @@ func findFinalizingAncestor(object *graph.Incarnation, revision int64, maxDepth 
 		}
 	}
 	return nil
+}
+
+// isFinalizingAt reports whether object was terminating with a third-party finalizer at revision.
+func isFinalizingAt(object *graph.Incarnation, revision int64) bool {
+	return object.IsDeletedAt(revision) && revision <= findFinalizationEnd(object)
 }
 
 func compareEndRevision(object *graph.Incarnation, revision int64) int {

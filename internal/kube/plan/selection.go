@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -62,10 +63,11 @@ func (s *Step) selectLastDeleted(g *graph.Graph, request kube.Request) (isSelect
 			object = objects[index]
 		}
 		// A backup selects all content of a named Namespace or CRD. If that is deleted, only its cascade is reversed.
-		isContent := request.Selection.IsSingleKey() && !s.IsNamed && request.Revision == 0
-		if isContent && slices.ContainsFunc(object.Parents, func(parent graph.Link) bool {
-			return parent.Key == request.Selection.Keys.Key && parent.DeletionRevision > object.DeletionRevision
-		}) {
+		precedesTarget := request.Selection.IsSingleKey() && !s.IsNamed &&
+			slices.ContainsFunc(object.Parents, func(parent graph.Link) bool {
+				return parent.Key == request.Selection.Keys.Key && parent.DeletionRevision > object.DeletionRevision
+			})
+		if precedesTarget && request.Revision == 0 {
 			return false
 		}
 		// Controllers record a cascade in the objects that remain.
@@ -76,6 +78,14 @@ func (s *Step) selectLastDeleted(g *graph.Graph, request kube.Request) (isSelect
 		s.SetSource(object, min(revision, maxRevision))
 		// If a restore has recreated the object, it may have been interrupted before the children.
 		s.Deleted = cmp.Or(s.Deleted, object)
+		// A revocation has the same history as a "kubectl delete -f" that reaches the Secret before its Namespace.
+		if precedesTarget && object.Ref.Path == kube.PathSecrets && !object.IsCascaded {
+			s.Choice = &Choice{
+				Kind: ChoiceRevokedSecret, Revisions: []int64{s.ReadRevision},
+				Reason: fmt.Sprintf("it was deleted in revision %d, before its Namespace, possibly to revoke it",
+					object.DeletionRevision),
+			}
+		}
 		return true
 	}
 	if s.IsNamed && live != nil {
@@ -111,18 +121,20 @@ func (s *Step) selectAtRevision(g *graph.Graph, request kube.Request) (isSelecte
 			s.ReadRevision = min(s.ReadRevision, g.GetIntactRevision(container.GetKey(), request.Revision))
 		}
 	}
-	if object := g.FindAt(s.Key, s.ReadRevision); object != nil {
-		if object.IsDeletedAt(s.ReadRevision) && object.IsRemovedAt(request.Revision) {
-			return false // Its deletion preceded that of its Namespace or CRD.
-		}
+	// An object whose deletion preceded that of its Namespace or CRD is absent once that deletion has finished.
+	object := g.FindLastCreated(s.Key, s.ReadRevision)
+	if object != nil && (!object.IsDeletedAt(s.ReadRevision) || !object.IsRemovedAt(request.Revision)) {
 		s.SetSource(object, s.ReadRevision)
 		// The batches of an interrupted restore can have separated a Namespace or CRD from its content.
 		if last := object.GetLast(); s.Deleted == nil && last != object && s.Ref.HasContent() {
 			s.Deleted = last.Previous
 		}
-	} else if last := g.FindLastCreated(s.Key, s.ReadRevision); last != nil && last.Next != nil &&
-		!last.GetLast().IsRemoved() && last.IsCascadeRunningAt(s.ReadRevision) {
-		return false // Rule 3 recreates it for this revision, so it is not newer.
+	} else if live := g.FindLive(s.Key); live != nil {
+		for earlier := live.Previous; earlier != nil; earlier = earlier.Previous {
+			if earlier.CreateRevision <= s.ReadRevision && earlier.IsCascadeRunningAt(s.ReadRevision) {
+				return false // Rule 3 recreates it for this revision, so it is not newer.
+			}
+		}
 	}
 	return s.IsNamed || g.SelectedKeys[s.Key] > s.ReadRevision
 }

@@ -284,9 +284,11 @@ func (s *Step) setFinalChoice(choice *Choice) {
 	s.SetFinalAction(kube.ActionChoice, "%s", choice.Reason)
 }
 
-// OpenChoice applies rule 8 to an evaluated step. It removes the choice of one that would write nothing.
+// OpenChoice applies rule 8 to an evaluated step. It removes the choice of one that no answer would write.
 func (s *Step) OpenChoice() {
-	if s.Choice != nil && s.Action.IsWrite() {
+	hasOtherValue := s.Action == kube.ActionUnchanged && s.ReplacesLive && s.Choice != nil &&
+		s.Choice.Kind == ChoiceChangedData
+	if s.Choice != nil && s.Action.IsWrite() || hasOtherValue {
 		s.setFinalChoice(s.Choice)
 	} else if s.Action != kube.ActionChoice {
 		s.Choice = nil

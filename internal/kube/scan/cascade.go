@@ -236,6 +236,35 @@ func (s *scanner) readDroppedReferences(ctx context.Context) {
 	s.readEarlierVersions(ctx, versions, minRevision)
 }
 
+// readTransientReferences reads all later versions of the dependents in scope if a deleted custom resource among owners
+// seems to have had none. An operator with a stale cache can adopt an object for it, and the garbage collector then
+// caches its UID as absent and drops the reference. Built-in controllers read the owner again before an adoption.
+func (s *scanner) readTransientReferences(ctx context.Context, owners []*graph.Incarnation) {
+	known, minRevision := s.getGraph(), s.history.Revision
+	for _, owner := range owners {
+		if owner.Ref.IsCustom() && owner.IsRemoved() && owner.Next == nil && !known.HadDependents(owner) {
+			minRevision = min(minRevision, owner.DeletionRevision)
+		}
+	}
+	var reads []read
+	for _, listed := range s.cascades {
+		for _, change := range listed.changes {
+			if !change.isUpdate || change.Revision <= minRevision {
+				continue
+			}
+			// The garbage collector drops a reference only if another owner remains.
+			object := known.FindAt(change.Key, change.Revision)
+			if object != nil && object.Ref.Path != kube.PathPods && kube.ExcludedResources[object.Ref.Path] == "" &&
+				slices.ContainsFunc(object.Versions, func(version *kube.Entry) bool {
+					return len(version.ListOwners()) > 0
+				}) {
+				reads = append(reads, change.getReplacedVersion())
+			}
+		}
+	}
+	s.executeReads(ctx, reads)
+}
+
 // readBaseValues reads the base values of objects that were written during their cascade, and the versions that may
 // have referred to them at their deletion. Most updates during a cascade are those of Pods, which keep their
 // references.

@@ -108,6 +108,7 @@ func (s *Store) ReadGraph(ctx context.Context, request kube.Request, adapters pl
 		scan.readAncestors(ctx, slices.Concat(descendants, listDeletedData(scan.getGraph(), descendants)))
 		scan.readBaseValues(ctx, descendants)
 		scan.readRelationsOfDeletedObjects(ctx, steps, descendants)
+		scan.readTransientReferences(ctx, descendants)
 	}
 	return scan.getGraph(), scan.err
 }

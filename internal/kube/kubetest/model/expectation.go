@@ -55,7 +55,8 @@ func (c *Cluster) deriveIntent(request Request, recreated map[lineage]Object) *i
 			if root.item.key != request.Key {
 				owners, intendedOwners := root.item.deletion.owners, n.listOwners(root.intended)
 				root.needsOwner = len(owners) > 0 && len(intendedOwners) > 0
-				root.isRequired = root.isRequired && n.hasFutureOwner(owners) && n.hasFutureOwner(intendedOwners)
+				root.isRequired = root.isRequired && n.hasFutureOwner(owners) && n.hasFutureOwner(intendedOwners) &&
+					(root.item.Kind.isData() || !n.prunesAll(intendedOwners))
 			}
 			n.addExpectation(root)
 		}
@@ -126,6 +127,14 @@ func (n *intent) hasFutureOwner(owners []*incarnation) bool {
 	})
 }
 
+// prunesAll reports whether owners is not empty, and the request prunes each of them.
+func (n *intent) prunesAll(owners []*incarnation) bool {
+	return n.request.Prune && len(owners) > 0 && !slices.ContainsFunc(owners, func(owner *incarnation) bool {
+		last := getLast(n.byLineage[owner.lineage])
+		return !slices.Contains(n.newer, last) || n.isExcluded(last)
+	})
+}
+
 func (n *intent) listExpectations(identity lineage) []*expectation {
 	return filterSlice(n.expectations, func(e *expectation) bool { return e.item.lineage == identity })
 }
@@ -146,7 +155,7 @@ func (n *intent) isDeclined(item *incarnation) bool {
 		return included.lineage != item.lineage
 	}
 	// A prune leaves the Jobs of a live CronJob to it, and so does not omit those of a recreated one.
-	isScheduledRun := slices.ContainsFunc(filterKind(n.listOwners(item.object), CronJob),
+	isScheduledRun := slices.ContainsFunc(filterKind(n.listOwners(item.getIntactObject(math.MaxInt64)), CronJob),
 		func(cronJob *incarnation) bool {
 			return item.Kind == Job && !n.isDeclined(cronJob)
 		})

@@ -333,14 +333,9 @@ func (j *judgment) checkReferences() {
 }
 
 // ownsRecreatedObject includes the objects that owner had at their deletion, rollout records that it has yet to
-// adopt, and objects that are skipped only because their volumes are gone or their names are in use.
+// adopt, and objects that are skipped only because their volumes are gone.
 func (j *judgment) ownsRecreatedObject(owner *incarnation) bool {
-	incarnations := j.byLineage[owner.lineage]
-	hasReplacedChild := slices.ContainsFunc(incarnations[len(incarnations)-2].deletedChildren,
-		func(child *incarnation) bool {
-			return child.Kind != Pod && j.isSelected(child) && j.findLive(child.Ref) != nil
-		})
-	return hasReplacedChild || len(j.listDependents(owner)) > 0 ||
+	return len(j.listDependents(owner)) > 0 ||
 		slices.ContainsFunc(j.expectations, func(e *expectation) bool {
 			return (j.recreated[e.item.lineage] != nil || j.hasLostStorage(e)) &&
 				(isRolloutRecord(e.item) && hasOwner(e.intended, owner.lineage) ||

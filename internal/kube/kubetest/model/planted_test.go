@@ -2,19 +2,27 @@ package model_test
 
 import (
 	"flag"
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest/model"
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest/modeladapter"
 	"github.com/voskar-cloud/revstore/internal/plantedbug"
 )
 
-// Each bug costs a build and up to 20 s of CPU time. Run them after a change of the oracle. journal/rewind-oracle.md
-// has the results.
-var plantsBugs = flag.Bool("planted-bugs", false, "require that the properties fail with each planted bug")
+var (
+	// Each bug costs a build. journal/rewind-oracle.md has the results.
+	plantsBugs     = flag.Bool("planted-bugs", false, "require that the properties fail with each planted bug")
+	plantedBugName = flag.String("model.planted-bug", "", "the name of the bug with which the test was built")
+)
 
 // plantedBugs each break one definition, rule or choice of docs/rewind-reference.md. path is relative to internal/kube.
 var plantedBugs = []struct{ name, path, original, replacement, expectedKind string }{
@@ -50,8 +58,8 @@ var plantedBugs = []struct{ name, path, original, replacement, expectedKind stri
 	},
 	{"Rule3IsNotRecursive", "plan/children.go", "p.addChildren(step, revision)", "", "omission of an object"},
 	{
-		"Rule3TakesReplacement", "graph/incarnation.go", "CreateRevision < i.GetFirst()",
-		"CreateRevision > i.GetFirst()", "replacement",
+		"Rule3TakesReplacement", "graph/incarnation.go", "findCascadeEntry() < i.",
+		"findCascadeEntry() > i.", "replacement",
 	},
 	{
 		"Rule4RecreatesControlled", "plan/children.go", `(s.Ref, version); reason != ""`, `(s.Ref, version); false`,
@@ -81,6 +89,10 @@ var plantedBugs = []struct{ name, path, original, replacement, expectedKind stri
 	{"ChangedDataChoiceIsGuessed", "plan/children.go", "if p.isChangedData(step) {", "if false {", "wrong content"},
 	{"FinalizedDataChoiceIsGuessed", "plan/plan.go", "p.addFinalizedData()", "", "the finalizer deleted"},
 	{
+		"RevokedSecretChoiceIsGuessed", "plan/selection.go", "if precedesTarget && object", "if false && object",
+		"revival of a direct",
+	},
+	{
 		"ReplicaClaimChoiceIsGuessed", "kinds/statefulset.go", "step.Choice = &plan.Choice{", "_ = &plan.Choice{",
 		"revival of a direct",
 	},
@@ -98,17 +110,45 @@ var plantedBugs = []struct{ name, path, original, replacement, expectedKind stri
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
+			if *plantedBugName != "" {
+				requireViolation(t, bug.expectedKind)
+				return
+			}
 			overlayPath := plantedbug.WriteOverlay(t, plantedbug.Edit{
 				Path: filepath.Join("..", "..", bug.path), Original: bug.original, Replacement: bug.replacement,
 			})
 			if !*plantsBugs {
 				return
 			}
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, ".",
-				"-run", "SatisfiesProperties", "-model.examples", "0").CombinedOutput()
-			violation := regexp.MustCompile(`property \d, .*` + bug.expectedKind + `.* in \d+ histories`).Find(output)
-			require.NotNil(t, violation, "no violation matches %q:\n%.4000s", bug.expectedKind, output)
+			t.Parallel()
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, ".", "-v",
+				"-run", "PlantedBugsAreCaught/^"+bug.name+"$", "-model.planted-bug", bug.name).CombinedOutput()
+			require.NoError(t, err, "%.4000s", output)
+			violation := regexp.MustCompile(`seed \d+: .*`).Find(output)
+			require.NotNil(t, violation, "%.4000s", output)
 			t.Logf("%s", violation)
 		})
 	}
+}
+
+// requireViolation runs the histories of TestPlannerSatisfiesProperties until one has a violation whose kind contains
+// expectedKind.
+func requireViolation(t *testing.T, expectedKind string) {
+	group, ctx := errgroup.WithContext(t.Context())
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := uint64(0); seed < *historyCount && ctx.Err() == nil; seed++ {
+		for _, scenario := range scenarios {
+			group.Go(func() error {
+				run := model.RunSeed(scenario, seed, modeladapter.PlanRewind)
+				if run.Violation == nil || !strings.Contains(run.Violation.Kind, expectedKind) ||
+					hasTwin(scenario, run) {
+					return nil
+				}
+				return fmt.Errorf("%s seed %d: %s", scenario, seed, run.Violation.Kind)
+			})
+		}
+	}
+	violation := group.Wait()
+	require.Error(t, violation, "no violation matches %q", expectedKind)
+	t.Log(violation)
 }

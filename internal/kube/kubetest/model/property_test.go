@@ -22,16 +22,51 @@ var (
 	firstSeed = flag.Uint64("model.seed", 0, "the seed of the first history")
 )
 
+var scenarios = []model.Scenario{model.Ordinary, model.Sequential, model.Racing}
+
+// hasTwin reports whether the wrong plan of run is right for another racing history with the same versions.
+func hasTwin(scenario model.Scenario, run *model.Run) bool {
+	return run.Violation != nil && scenario == model.Racing && run.FindTwin() != nil
+}
+
+// TestFormerlyWrongPlans repeats histories whose bugs the seeds of CI do not reach.
+func TestFormerlyWrongPlans(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		scenario model.Scenario
+		seed     uint64
+	}{
+		{"RestoredSecretIsNoOriginalOfLaterCascade", model.Racing, 2069307},
+		{"RestoredSecretIsNoOriginalOfRestoredOwner", model.Racing, 2092670},
+		{"TakenNameNeedsNoIntermediateOwner", model.Racing, 2023926},
+		{"ObjectRemovedBeforeRevisionIsPruned", model.Racing, 2037608},
+		{"PrunedOwnerCountsAsAbsent", model.Racing, 2036826},
+		{"FinalizerOfSiblingOpensChoice", model.Racing, 2056662},
+		{"TransientReferenceRenewsUID", model.Racing, 3027023},
+		{"ClaimFollowsPlannedReplicaCount", model.Racing, 3030578},
+		{"UnchangedDataKeepsItsChoice", model.Racing, 3044396},
+		{"RecreatedOriginalIsNotPruned", model.Racing, 3056865},
+		{"DependentOfPrunedOwnerIsSkipped", model.Racing, 3057374},
+		{"RepeatedWorkRemovesEarlierFailure", model.Racing, 3061427},
+		{"FormerReferenceFormsNoCycle", model.Sequential, 4062118},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			if run := model.RunSeed(test.scenario, test.seed, modeladapter.PlanRewind); run.Violation != nil {
+				t.Error(run.Minimize())
+			}
+		})
+	}
+}
+
 func TestPlannerSatisfiesProperties(t *testing.T) {
 	if testing.Short() {
 		*historyCount /= 10
 	}
-	for _, scenario := range []model.Scenario{model.Ordinary, model.Sequential, model.Racing} {
+	for _, scenario := range scenarios {
 		t.Run(string(scenario), func(t *testing.T) { testScenario(t, scenario) })
 	}
 }
 
-// testScenario accepts a wrong plan only under races, and only if it is right for a twin with the same history.
 func testScenario(t *testing.T, scenario model.Scenario) {
 	var mutex sync.Mutex
 	var group errgroup.Group
@@ -40,13 +75,13 @@ func testScenario(t *testing.T, scenario model.Scenario) {
 	for seed := *firstSeed; seed < *firstSeed+*historyCount; seed++ {
 		group.Go(func() error {
 			run := model.RunSeed(scenario, seed, modeladapter.PlanRewind)
-			hasTwin := run.Violation != nil && scenario == model.Racing && run.FindTwin() != nil
+			isExcused := hasTwin(scenario, run)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for outcome, count := range run.OutcomeCounts {
 				outcomeCounts[outcome] += count
 			}
-			if hasTwin {
+			if isExcused {
 				twinCount++
 			} else if run.Violation != nil {
 				kind := fmt.Sprintf("property %d, %s", run.Violation.Property, run.Violation.Kind)

@@ -54,8 +54,9 @@ func (n *intent) selectName(last *incarnation) (roots []expectation) {
 				newExpectation(last, last.deletion.getLastCause(), false),
 			}
 		}
-		return []expectation{newExpectation(original, original.deletion.getLastCause(),
-			last.deletion.revision > revision)}
+		root := newExpectation(original, original.deletion.getLastCause(), last.deletion.revision > revision)
+		root.needsAnswer = n.mayBeRevoked(original)
+		return []expectation{root}
 	}
 	if last.isLive() && n.isNewer(last) {
 		n.newer = append(n.newer, last)
@@ -74,7 +75,7 @@ func (n *intent) selectName(last *incarnation) (roots []expectation) {
 	if !source.existsAt(revision) {
 		// Only the restore of the terminating Namespace or CRD itself must reverse the part that had been done.
 		root.isRequired = slices.ContainsFunc(source.deletion.containers, func(container *incarnation) bool {
-			return container.isDeletedAt(revision) && n.isSelected(container)
+			return container.isDeletedAt(source.deletion.revision) && n.isSelected(container)
 		})
 	}
 	if slices.Min(source.deletion.listBaseRevisions()) < revision {
@@ -86,6 +87,15 @@ func (n *intent) selectName(last *incarnation) (roots []expectation) {
 		}
 	}
 	return append(roots, root)
+}
+
+// mayBeRevoked reports whether item is a Secret that was deleted directly, and before the Namespace that is named.
+func (n *intent) mayBeRevoked(item *incarnation) bool {
+	return item.Kind == Secret && item.deletion.isDirect() &&
+		slices.ContainsFunc(item.deletion.containers, func(namespace *incarnation) bool {
+			return namespace.key == n.request.Key && !namespace.isIntact() &&
+				!namespace.isDeletedAt(item.deletion.revision)
+		})
 }
 
 // findSource returns the object that ref had at the restored revision, or that the deletion of its Namespace or CRD,

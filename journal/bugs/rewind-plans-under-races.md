@@ -1,0 +1,31 @@
+# Wrong and refused rewind plans in rare histories
+
+**Found by** [the oracle](../rewind-oracle.md): six in one long run, and the others when it was repeated on new seeds.
+
+**Test.** `TestFormerlyWrongPlans` in `internal/kube/kubetest/model` runs a seed of each row.
+
+| Seed | How it showed | Cause | Rule now |
+|---|---|---|---|
+| 2069307, 2092670 | An old Secret returned instead of the one that the cascade had deleted | A stale operator had adopted a restored Secret, which was then collected. The "original" of a name was the oldest lineage | The original is the object that the cascade deleted first |
+| 2023926 | A controlled owner was recreated for nothing | Its child counted as written, although another object had its name | Only an object that gets its name needs its owners |
+| 2037608, 3056865 | A prune was omitted, or a repetition pruned what the first run had written | A key that was absent at the revision was judged by its last incarnation, in two branches | One branch: the live object is newer unless a cascade that was running then had deleted its lineage |
+| 2036826, 3057374 | A conflict whose remedy, to wait, could never work | The pending deletion of the owner was the plan's own prune | Such an owner counts as absent. Data is recreated without the reference, as when `--prune` omits its owner |
+| 2056662 | A choice lacked the intended Secret | Only finalizers of ancestors were suspected | Any finalizer in the cascade opens the choice about the earlier holder of a name |
+| 3027023 | An owner kept a UID that the garbage collector had cached as absent | The only reference to it was added and dropped between two versions that the scan read | The scan reads those versions before a custom resource keeps its UID |
+| 3030578 | A repetition recreated a claim that the first run had skipped | The claim was judged by the live replica count, which the same plan changed | It is judged by the planned count |
+| 3044396 | An edit during a cascade was dropped without a choice | The choice was removed because one of its answers wrote nothing | It stays if another answer would write |
+| 3061427 | A Job was recreated as failed despite `--repeat-work` | The backoff limit was tested only on the status of the other answer | Both statuses are tested |
+| 4062118 | A refusal for an ownership cycle that had never existed | Two objects got values from different revisions | The reference that was gone by the deletion is dropped |
+
+## Histories that the store cannot tell apart
+
+Each pair has the same bytes, so the plan is a choice.
+
+| Writes | One cause | The other | Choice |
+|---|---|---|---|
+| Secret `b` is removed. Database `c`, its dependent, is marked. Secret `c` is removed. The Database is removed. A new Secret `c`, a descendant of `b`, is created and collected (2056662) | The Database's finalizer deleted the first `c`, which is then the one to recreate | A user revoked it, and the second is meant | `name`, with the revisions of both |
+| A Secret is removed, then its Namespace is deleted, and `undelete namespace/NAME --since` covers both | `kubectl delete -f` reached the Secret first | A user had revoked it | `revoked-secret` |
+
+The second was found by a manual attempt, and the oracle had accepted the revival. It now requires the choice, and
+`TestSecretDeletedBeforeItsNamespaceIsChoiceWithSince` shows it. Omitting the Secret instead would lose data with exit
+code 0 after `kubectl delete -f`. Other kinds get no choice, since that command would then need one for each object.
