@@ -37,6 +37,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [proposals](proposals.md): Holding a write through an election without applying it twice.
 - [failure-detector](failure-detector.md): Replacing a lost leader quickly, without needless elections.
 - [rejoin-protocol](rejoin-protocol.md): Returning with an empty, old or damaged disk.
+- [incarnations](incarnations.md): Detecting a directory that its member has left, and what cannot be detected.
 - [bootstrap](bootstrap.md): Founding a cluster, and the identity of a wiped member.
 - [forwarding](forwarding.md): Why a member that forwards calls can fail to catch up.
 - [snapshot-transfer](snapshot-transfer.md): Resumable copying of a member's storage.

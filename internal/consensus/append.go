@@ -42,6 +42,8 @@ type appendWork struct {
 	truncateIndex uint64
 	rotate        bool
 	markComplete  bool
+	// incarnations, if not nil, are stored before writes, of which there is at least one.
+	incarnations []byte
 	// pings are answered after a durable write.
 	pings []absence.Ping
 }
@@ -97,6 +99,11 @@ func (n *Node) stepAppend() bool {
 // writeLog clears work.rotate if the disk has no room for a new file. EraseLog then asks again.
 func (n *Node) writeLog(work *appendWork) error {
 	log := n.config.Log
+	if work.incarnations != nil {
+		if err := log.StoreIncarnations(work.incarnations); err != nil {
+			return err
+		}
+	}
 	for _, write := range work.writes {
 		if err := log.Append(write.hardState, write.entries); err != nil {
 			return err
@@ -152,6 +159,9 @@ func (n *Node) finishAppend(work appendWork) {
 	n.applies.unstable = slices.DeleteFunc(n.applies.unstable, func(entry *raftpb.Entry) bool {
 		return entry.GetIndex() <= queue.durableLast.Index
 	})
+	if work.incarnations != nil {
+		n.incarnations.durable = work.incarnations
+	}
 	if work.rotate {
 		n.checkpoints.finishRotation(queue.durableLast.Index)
 	}

@@ -112,6 +112,8 @@ func (n *Node) describeWait() Wait {
 	if len(n.forgottenMembers) > 0 && n.recovery.IsProbing() {
 		wait.Reason += "; its data is older than its member file or --initial-cluster, which name: " +
 			strings.Join(n.forgottenMembers, ", ")
+	} else if wait.IsForDisk && n.isSoleVoter && n.config.Log.GetPriorVoterCount() == rejoin.UnknownVoterCount {
+		wait.Reason += "; it is the only voter in its data, which is a copy and can predate other voters and writes"
 	}
 	wait.Reason += ")"
 	return wait

@@ -136,7 +136,8 @@ func (n *Node) checkVoteRequest(request *raftpb.Message) bool {
 
 // checkVoteResponse reports whether Raft may count a vote or a pre-vote.
 //
-// Invariant: a campaign counts only its own grants, and only from a quorum of membership.QuorumRule.
+// Invariant: a campaign counts only its own grants, and only from a quorum of membership.QuorumRule. It counts
+// none after it has learned of a new incarnation, because an earlier grant can be from the superseded one.
 func (n *Node) checkVoteResponse(response *raftpb.Message) bool {
 	if response.GetReject() {
 		return true
@@ -148,7 +149,8 @@ func (n *Node) checkVoteResponse(response *raftpb.Message) bool {
 	if n.role == raft.StatePreCandidate && response.GetTerm() == n.term {
 		n.election.RecordLateVote(n.now - n.appends.voteTime)
 	}
-	return n.role == raft.StateCandidate && response.GetTerm() == n.term && n.quorums.AdmitResponse(response.GetFrom())
+	isCurrent := response.GetTerm() == n.term && n.incarnations.changeTerm < n.term
+	return n.role == raft.StateCandidate && isCurrent && n.quorums.AdmitResponse(response.GetFrom())
 }
 
 // checkFollowerResponse reports whether Raft may see a response to an append or a heartbeat.

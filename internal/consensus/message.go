@@ -46,12 +46,16 @@ type message struct {
 	control   control
 	gossip    []byte
 	probe     *outlier.Probe
+	// incarnations is the sender's rejoin.Incarnations, in Raft's messages, probes and reports.
+	incarnations []byte
 }
 
-// control is a message outside the path of a call, of which one field is set.
+// control is a message outside the path of a call, of which one field besides Incarnations is set.
 type control struct {
 	Probe  *rejoin.Probe  `json:"probe,omitempty"`
 	Report *rejoin.Report `json:"report,omitempty"`
+	// Incarnations accompanies Probe and Report. Alone, it answers a message of a superseded incarnation.
+	Incarnations []byte `json:"incarnations,omitempty"`
 	// Timing is an encoded outlier.Probe. Earlier releases ignore it, and would log a message of a new kind.
 	Timing []byte `json:"timing,omitempty"`
 	// ResignedTerm announces that the sender has stopped leading that term.
@@ -102,11 +106,14 @@ func decodeMessage(data []byte) (message, error) {
 		if err == nil && content.Timing != nil {
 			decoded.probe, err = outlier.DecodeProbe(content.Timing)
 		}
-		decoded.control = content
+		decoded.control, decoded.incarnations = content, content.Incarnations
 	case messageGossip:
 		decoded.gossip = body
 	default:
 		err = fmt.Errorf("unknown message kind %d", decoded.kind)
+	}
+	if decoded.raft != nil {
+		decoded.incarnations = getIncarnations(decoded.raft)
 	}
 	return decoded, err
 }
@@ -134,6 +141,7 @@ func appendProtobuf(buffer []byte, content proto.Message) []byte {
 
 func (n *Node) sendRaft(raftMessage *raftpb.Message) (isSent bool) {
 	n.checkSentMessage(raftMessage)
+	raftMessage.ProtoReflect().SetUnknown(n.incarnations.field)
 	if len(raftMessage.GetEntries()) == 1 {
 		isSent = n.sendSingleEntry(raftMessage)
 	} else {

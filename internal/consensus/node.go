@@ -85,6 +85,8 @@ type Node struct {
 	clocks    *clocksync.Tracker
 	outliers  *outlier.Judge
 
+	incarnations incarnationState
+
 	appends     appendQueue
 	applies     applyQueue
 	logRead     logReadState
@@ -166,7 +168,7 @@ func New(config Config) (*Node, error) {
 	if !isTrusted && state.Index > 0 {
 		err = n.recordPriorVoters()
 	}
-	return n, errors.Join(n.GetFailure(), err)
+	return n, errors.Join(n.GetFailure(), err, n.loadIncarnations())
 }
 
 // update runs action under the mutex, then performs everything that Raft has made ready. It returns false, without
@@ -238,6 +240,7 @@ func (n *Node) handleMessage(from uint64, received *message) {
 		n.handleRemovalConfirmation(from, received.control.RemainingVoterIDs)
 	case n.fetch.staged != nil:
 		// Raft is about to be restarted from a snapshot.
+	case !n.mergeIncarnations(from, received.incarnations):
 	case received.probe != nil:
 		n.outliers.HandleProbe(n.now, from, received.probe)
 	case received.kind == messageRaft:

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -17,7 +18,7 @@ func (n *Node) tickRecovery() {
 	probe := n.recovery.TakeDueProbe(n.now, n.election.GetLeaderlessDuration(n.now))
 	if probe != nil {
 		probe.IsFromVoter = n.applied.Index > 0 && n.applied.Membership.IsVoter(n.id)
-		n.broadcastControl(control{Probe: probe})
+		n.broadcastControl(control{Probe: probe, Incarnations: n.incarnations.GetEncoding()})
 		n.executeDecision(n.recovery.AdvanceFence(n.now, n.buildReport()))
 	}
 }
@@ -41,7 +42,7 @@ func (n *Node) handleProbe(from uint64, probe rejoin.Probe) {
 			answer.Barrier = &logentry.Position{Term: n.term, Index: barrierIndex}
 		}
 	}
-	n.sendControl(from, control{Report: &answer})
+	n.sendControl(from, control{Report: &answer, Incarnations: n.incarnations.GetEncoding()})
 }
 
 func (n *Node) buildReport() rejoin.Report {
@@ -62,6 +63,8 @@ func (n *Node) buildReport() rejoin.Report {
 
 		PriorVoterCount: n.config.Log.GetPriorVoterCount(),
 		EndUptime:       n.getOriginalEndUptime(),
+
+		HasUnsyncedIncarnations: !bytes.Equal(n.incarnations.durable, n.incarnations.GetEncoding()),
 	}
 }
 

@@ -116,7 +116,7 @@ func (c *Config) resolveSettings() (bootstrap.Config, error) {
 	self := bootstrap.Peer{Name: c.Name, URLs: c.AdvertisePeerURLs.formatSorted()}
 	return bootstrap.Config{
 		Self: self, Peers: peers, Token: c.InitialClusterToken, IsJoining: state == "existing",
-		NeedsFoundingFile: slices.ContainsFunc(c.AdvertisePeerURLs, func(u url.URL) bool { return !isLoopback(u) && !isListenOnly(u) }),
+		NeedsFoundingFile: c.isReachable(),
 	}, nil
 }
 
@@ -244,4 +244,9 @@ func (c *Config) resolvePeers(acceptsListedURLs bool) ([]bootstrap.Peer, error) 
 		peers = append(peers, bootstrap.Peer{Name: name, URLs: urlsByName[name].formatSorted()})
 	}
 	return peers, nil
+}
+
+// isReachable reports whether members on other machines can dial this one.
+func (c *Config) isReachable() bool {
+	return slices.ContainsFunc(c.AdvertisePeerURLs, func(u url.URL) bool { return !isLoopback(u) && !isListenOnly(u) })
 }

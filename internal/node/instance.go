@@ -148,6 +148,7 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 		},
 		ListForgottenMembers:   n.agent.ListForgottenMembers,
 		RecordLocation:         n.agent.RecordLocation,
+		IsReachable:            n.config.isReachable(),
 		StopRecords:            stopRecords,
 		AssumesNoDiskSnapshots: n.config.AssumeNoDiskSnapshots,
 

@@ -17,6 +17,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/clock"
 	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
+	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -77,6 +78,9 @@ type Config struct {
 	WaitForRepairSource func(cause error) error
 	// AssumesNoDiskSnapshots is that field of consensus.Config.
 	AssumesNoDiskSnapshots bool
+	// IsReachable reports that other machines can reach this member. If it is the only voter and its log is a copy, it
+	// then waits for a peer or an attestation.
+	IsReachable bool
 	// RecordLocation and StopRecords are those fields of wal.Options.
 	RecordLocation func(location string) (token string, err error)
 	StopRecords    wal.StopRecords
@@ -169,6 +173,10 @@ func (r *Replica) open() (err error) {
 	options.StopRecords = r.config.StopRecords
 	// Any other member fetches what its log held.
 	options.MustExist = r.isSoleVoter(state)
+	if options.MustExist && r.config.IsReachable {
+		// The copy can predate the addition of other voters, and nobody else would notice.
+		options.CopyVoterCount = rejoin.UnknownVoterCount
+	}
 	if r.log, err = wal.Open(r.fileSystem, r.directory.getLogPath(), options); err != nil {
 		return err
 	}

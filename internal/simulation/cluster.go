@@ -272,7 +272,8 @@ func (c *cluster) observeStatus(m *member, status *consensus.Status) {
 	if status.IsTrusted && status.Membership.Index == c.membership.Index {
 		m.maxVoterCount = 0
 	}
-	if status.IsTrusted && m.hasLostData && m.process.raftID == m.raftID {
+	m.isSuperseded = m.isSuperseded && status.IsTrusted
+	if status.IsTrusted && !m.isSuperseded && m.hasLostData && m.process.raftID == m.raftID {
 		m.hasLostData, m.isRestored, m.knowsOfLoss = false, false, false
 		c.recordEvent("recovery from data loss", "member %d", m.id)
 	}

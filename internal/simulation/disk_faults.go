@@ -213,11 +213,13 @@ func (c *cluster) rollBackDisk(m *member) {
 
 // rollBackInsideQuorum lets a bare majority advance, and then rolls m back and moves it to the minority, which with
 // it is a majority. Independent faults would rarely produce this, the hardest case for recovery.
-func (c *cluster) rollBackInsideQuorum(m *member) {
+func (c *cluster) rollBackInsideQuorum(m *member) { c.restoreInsideQuorum(m, c.copyDisk(m)) }
+
+func (c *cluster) restoreInsideQuorum(m *member, restore func()) {
 	others := slices.DeleteFunc(c.listCurrentMembers(), func(other *member) bool { return other == m })
 	c.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	minority, rest := others[:len(others)/2], others[len(others)/2:]
-	restore, duration := c.copyDisk(m), minCopyAge+c.drawFaultDuration()
+	duration := minCopyAge + c.drawFaultDuration()
 	c.separateMembers(minority, append(slices.Clone(rest), m), duration)
 	c.scheduleFault(duration, func() {
 		restore()

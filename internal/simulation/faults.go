@@ -37,7 +37,7 @@ var faultKinds = []func(*cluster, *member){
 	(*cluster).isolateMember, (*cluster).partitionNetwork, (*cluster).stallMessages, (*cluster).degradeNetwork, (*cluster).resetConnections,
 	(*cluster).stallDisk, (*cluster).stallLogOrStorage, (*cluster).failDiskOperation, (*cluster).fillDisk, (*cluster).jumpClock,
 	(*cluster).rollBackDisk, (*cluster).rollBackInsideQuorum, (*cluster).eraseDisk, (*cluster).corruptDisk,
-	(*cluster).restoreCopyOfEarlierVoters, (*cluster).eraseLog, (*cluster).eraseLogTail,
+	(*cluster).restoreCopyOfEarlierVoters, (*cluster).eraseLog, (*cluster).eraseLogTail, (*cluster).moveAndReturn,
 	(*cluster).changeMembership, (*cluster).disruptMembershipChange, (*cluster).replaceMember, (*cluster).transferLeadership,
 	(*cluster).slowDownMember,
 }

@@ -81,7 +81,8 @@ func TestRollbackWithinChangeTimeToleranceLosesNoWrite(t *testing.T) {
 		c.workload.startClients(80 * time.Millisecond)
 		c.runFor(4 * time.Second)
 	})
-	require.ErrorContains(t, err, "changed: member", "the expected failure did not occur: remove the skip, and the known issue")
+	require.Regexp(t, "changed: member|stale answer", err,
+		"the expected failure did not occur: remove the skip, and the known issue")
 	t.Skip("expected failure: a copy that is restored within 50 ms of its last write counts as intact")
 }
 

@@ -75,6 +75,8 @@ type member struct {
 	// While hasLostData is set, isRestored reports that the data is an old copy, and knowsOfLoss that the member has
 	// evidence of the loss.
 	isRestored, knowsOfLoss bool
+	// isSuperseded reports that the data is a verified directory which the member had left, until it starts unverified.
+	isSuperseded bool
 	// mayUseSnapshots exempts the member from settings.assumesNoSnapshots.
 	mayUseSnapshots bool
 	// isLost reports that the member never returns.
@@ -95,10 +97,15 @@ func (c *cluster) addMember() *member {
 	if c.hasPriorities {
 		m.leaderPriority = c.random.Int32N(3)
 	}
-	m.disk.SetClock(m)
-	m.disk.SetHook(m.interceptOperation)
+	m.attachDisk(m.disk)
 	c.members = append(c.members, m)
 	return m
+}
+
+func (m *member) attachDisk(disk *memfs.FS) {
+	m.disk = disk
+	disk.SetClock(m)
+	disk.SetHook(m.interceptOperation)
 }
 
 func (m *member) listPeerURLs() []string {
@@ -240,6 +247,7 @@ func (m *member) handleExit(err error) {
 		m.hasLostData = true
 	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.ENOSPC):
 	case errors.Is(err, replica.ErrReopen) && m.hasLostData && !errors.Is(err, consensus.ErrLogRolledBack):
+	case errors.Is(err, replica.ErrReopen) && m.isSuperseded:
 	case errors.As(err, new(bootstrap.RejectionError)) && !c.isMember(m):
 	default:
 		c.reportViolation("member %d failed: %w", m.id, err)

@@ -130,6 +130,22 @@ func TestScenarioCopyOfSingleVoterWaitsForContact(t *testing.T) {
 	})
 }
 
+// Only the birth time of the log's files shows that the data is a copy.
+func TestScenarioRecreatedFilesOfSingleVoterWait(t *testing.T) {
+	runMembershipScenario(t, 1, func(c *cluster, members []*member) {
+		restored, image := members[0], members[0].disk.CopyImage()
+		reconnect := disconnectMembers(c, members, restoreFirstVoter(c, restored, 0))
+		restored.disk.RecreateFiles(image)
+		eraseMemberFile(restored)
+		startMembers(restored)
+		requireNoTrust(c, restored)
+		restartMember(restored)
+		requireNoTrust(c, restored)
+		reconnect()
+		requireProgress(c, c.members...)
+	})
+}
+
 func TestScenarioElectedCopyOfSingleVoterDeposesNoLeader(t *testing.T) {
 	runMembershipScenario(t, 1, func(c *cluster, members []*member) {
 		restored, others := members[0], restoreFirstVoter(c, members[0], 0)

@@ -256,6 +256,15 @@ var scriptedBugs = []plantedBug{
 	{"OnlyLongSnapshotTransferIsRepeatedOnce", []edit{
 		{"replica/machine.go", ">= minRefetchAge", ">= minRefetchAge && false"},
 	}, "until a snapshot transfer starts"},
+	{"ReturnToOriginalMachine", []edit{
+		{"consensus/node.go", "n.mergeIncarnations(from, received.incarnations)", "n.mergeIncarnations(from, nil)"},
+	}, "lacks a committed write"},
+	{"ReturnToOriginalMachineAfterFence", []edit{
+		{"consensus/append.go", "if work.incarnations != nil {\n\t\tif err", "if false {\n\t\tif err"},
+	}, "(both lead term|lacks a committed write)"},
+	{"RecreatedFilesOfSingleVoterWait", []edit{
+		{"replica/replica.go", "options.MustExist && r.config.IsReachable", "false"},
+	}, "lacks a committed write"},
 	{"ProbeOfErasedFollowerCarriesOneEntry", []edit{
 		{"consensus/storage.go", "MaxSizePerMsg:             0", "MaxSizePerMsg: 1 << 16"},
 	}, "a probe of member [0-9]+ has"},

@@ -96,6 +96,7 @@ func (OS) GetInode(path string) (Inode, error) {
 	return Inode{
 		ID:         fmt.Sprintf("path %s, inode %d, born %d.%09d", absolutePath, status.Ino, status.Btime.Sec, status.Btime.Nsec),
 		ChangeTime: time.Unix(status.Ctime.Sec, int64(status.Ctime.Nsec)),
+		BirthTime:  time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)),
 	}, nil
 }
 

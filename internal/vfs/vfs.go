@@ -48,6 +48,8 @@ type Inode struct {
 	ID string
 	// ChangeTime is as in Identity. After a power loss it can be older than the last durable write.
 	ChangeTime time.Time
+	// BirthTime is the wall time of the file's creation, or the Unix epoch if the file system has none.
+	BirthTime time.Time
 }
 
 // Identity is metadata that the kernel maintains and that copying a file cannot preserve.

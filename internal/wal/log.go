@@ -52,6 +52,9 @@ type Options struct {
 	RecordLocation func(location string) (token string, err error)
 	// MustExist makes Open return ErrCorrupt instead of creating a log. It is also the initial argument of SetSoleCopy.
 	MustExist bool
+	// CopyVoterCount, if Open finds that the log's last file is a copy, is the argument of RaisePriorVoterCount in its
+	// first write, which erases that evidence.
+	CopyVoterCount int
 	// PreallocationFS is the log's file system without any waiting for space. Maintain fills new files through it,
 	// because only its next call could free that space.
 	PreallocationFS vfs.FS
@@ -73,6 +76,8 @@ type Log struct {
 	directory  string
 	options    Options
 	isVerified bool
+	// incarnations is the content of the files incarnationsNames at Open.
+	incarnations []byte
 
 	// Owned by the writing goroutine.
 	activeFile  *logFile

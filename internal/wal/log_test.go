@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -51,7 +52,9 @@ func (f *fixture) listPaths() (paths []string) {
 	names, err := f.fs.List(directory)
 	require.NoError(f.t, err)
 	for _, name := range names {
-		paths = append(paths, directory+"/"+name)
+		if !strings.HasPrefix(name, "incarnations-") {
+			paths = append(paths, directory+"/"+name)
+		}
 	}
 	return paths
 }

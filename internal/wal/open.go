@@ -68,6 +68,10 @@ func (o *opener) openLog() error {
 	if err != nil {
 		return err
 	}
+	repairNames, err := o.readIncarnations()
+	if err != nil {
+		return err
+	}
 	switch {
 	case o.hasSyncedEnd && last != nil:
 		err = o.checkSyncedEnd(last)
@@ -94,7 +98,7 @@ func (o *opener) openLog() error {
 		return err
 	}
 	// This follows the group, which has cleared isOriginal if the record differed.
-	if err := o.recordDirectory(); err != nil {
+	if err := errors.Join(o.recordDirectory(), o.repairIncarnations(repairNames)); err != nil {
 		return err
 	}
 	return o.removeUnusedFiles()
@@ -213,6 +217,9 @@ func (o *opener) recoverLog(scans []*fileScan, last *fileScan, locationHash uint
 	}
 	o.isVerified = o.isVerified || wasClosed && last.lastHeader.isComplete
 	if o.state.isOriginal, err = o.checkOrigin(last, active); err != nil {
+		return err
+	}
+	if err := o.detectCopy(last); err != nil {
 		return err
 	}
 	// The last group may exist only in the page cache. After a failed sync its pages are even marked clean, so it

@@ -68,6 +68,20 @@ func (l *Log) recordDirectory() error {
 	return err
 }
 
+// detectCopy applies Options.CopyVoterCount if the file of last was created after its last group was written.
+// A change of owner or mode sets only the change time. A clock that was stepped back leaves the log original.
+func (l *Log) detectCopy(last *fileScan) error {
+	inode, err := l.fs.GetInode(l.getPath(last.file.sequence))
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	writeTime := time.Unix(0, int64(last.lastHeader.wallUnixNanos))
+	if !l.isVerified && !l.state.isOriginal && inode.BirthTime.After(writeTime) {
+		l.RaisePriorVoterCount(l.options.CopyVoterCount)
+	}
+	return err
+}
+
 // checkOrigin returns the value of logState.isOriginal for a log that is being opened. Its arguments are as for
 // verifyFiles.
 func (l *Log) checkOrigin(last, active *fileScan) (bool, error) {

@@ -15,8 +15,12 @@ import (
 // moveToCopy restarts member on a copy of its data directory, and leaves the original untouched.
 func (c *testCluster) moveToCopy(member *localcluster.Member) {
 	c.T.Helper()
+	c.moveToDirectory(member, member.DataDirectory+".new")
+}
+
+func (c *testCluster) moveToDirectory(member *localcluster.Member, copyDirectory string) {
+	c.T.Helper()
 	require.NoError(c.T, member.Stop())
-	copyDirectory := member.DataDirectory + ".new"
 	require.NoError(c.T, os.Mkdir(copyDirectory, 0o700))
 	processtest.CopyDirectory(c.T, member.DataDirectory, copyDirectory)
 	require.NoError(c.T, member.Start("--data-dir="+copyDirectory))
@@ -25,15 +29,28 @@ func (c *testCluster) moveToCopy(member *localcluster.Member) {
 
 func TestReturnToPreviousDataDirectoryLosesNoWrite(t *testing.T) {
 	t.Parallel()
+	requireSafeReturn(t, (*testCluster).moveToCopy, "this member's disk is unverified")
+}
+
+// Two machines share no directory for the location file, so only the peers know of the run on the copy.
+func TestReturnToOriginalMachineLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	requireSafeReturn(t, func(cluster *testCluster, member *localcluster.Member) {
+		cluster.moveToDirectory(member, filepath.Join(t.TempDir(), "data"))
+	}, "has since run on another data directory")
+}
+
+// requireSafeReturn starts a moved member on its original directory, beside a voter that has missed the later writes.
+func requireSafeReturn(t *testing.T, moveMember func(*testCluster, *localcluster.Member), expectedMessage string) {
 	cluster := startCluster(t, localcluster.Config{MemberCount: 3})
 	current, moved, outdated := cluster.Members[0], cluster.Members[1], cluster.Members[2]
-	cluster.moveToCopy(moved)
+	moveMember(cluster, moved)
 	require.NoError(t, outdated.Kill())
 	cluster.WriteKeys(current, 10)
 	cluster.ApplyToEach((*localcluster.Member).Kill, current, moved)
 
 	cluster.ApplyToEach(startMember, moved, outdated)
-	processtest.WaitUntilLogged(t, moved.LogPath, "this member's disk is unverified")
+	processtest.WaitUntilLogged(t, moved.LogPath, expectedMessage)
 	cluster.requireWriteFails(moved)
 	require.NoError(t, current.Start())
 	cluster.RequireAcknowledgedWrites()
@@ -85,4 +102,30 @@ func TestPreviousDataDirectoryOfSingleVoterDoesNotElectItself(t *testing.T) {
 	cluster.requireWriteFails(first)
 	cluster.ApplyToEach(startMember, members[1:]...)
 	cluster.RequireAcknowledgedWrites(members...)
+}
+
+func TestCopyOfReachableSingleVoterWaitsForAttestation(t *testing.T) {
+	t.Parallel()
+	for _, statement := range []string{"--disk-not-restored", "--members-lost"} {
+		t.Run(statement, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, localcluster.Config{MemberCount: 1})
+			member, copyDirectory := cluster.Members[0], t.TempDir()
+			cluster.WriteKeys(member, 10)
+			require.NoError(t, member.Stop())
+			processtest.CopyDirectory(t, member.DataDirectory, copyDirectory)
+			// The member still listens on loopback, and has no peer that could dial this URL.
+			const peerURL = "http://revstore.invalid:2380"
+			require.NoError(t, member.Start("--data-dir="+copyDirectory, "--initial-advertise-peer-urls="+peerURL,
+				"--initial-cluster="+member.Name+"="+peerURL))
+			processtest.WaitUntilLogged(t, member.LogPath, "it is the only voter in its data, which is a copy")
+			cluster.requireWriteFails(member)
+			processtest.WaitUntilSucceeds(t, func() error {
+				_, err := cluster.RunRevctl("member", "attest", statement, "--yes", "--endpoints", member.ClientURL)
+				return err
+			})
+			require.NoError(t, member.WaitUntilReady(cluster.Context))
+			cluster.RequireAcknowledgedWrites()
+		})
+	}
 }

@@ -41,6 +41,14 @@
 // Loss. An operator can replace the covering set with the reports of all members that are not lost. That gives up (2), so
 // the fence term starts a new epoch. Every later leader has such a term, and its first entry makes the revision jump.
 //
+// Incarnations. A directory that its member left for another one is verified, and yet lacks what the member has
+// promised since. So each process that probes takes a higher incarnation number. Every message of Raft or of this
+// protocol carries the highest known number of each member, and a receiver stores them before its next vote,
+// acknowledgement or counted report. The quorum of a barrier and the reporters of a fence thus have the new number, and
+// every quorum contains one of them. It drops the messages of the earlier incarnation and tells it, which then stops
+// and starts unverified. A candidate that learns a number abandons its campaign, and a member that probes starts a new
+// round.
+//
 // The argument rests on five further rules:
 //
 //   - A fetched snapshot has at least the membership that the leader had applied when the transfer began. A process that

@@ -33,6 +33,8 @@ type Report struct {
 	IsLearner bool `json:"isLearner,omitempty"`
 	// IsStalled reports that the sender cannot write its log, and so can neither store a fence term nor commit a barrier.
 	IsStalled bool `json:"isStalled,omitempty"`
+	// HasUnsyncedIncarnations reports that a crash could make the reporter forget the prober's incarnation.
+	HasUnsyncedIncarnations bool `json:"hasUnsyncedIncarnations,omitempty"`
 	// Rules is the result of membership.Tracker.ListQuorumRules.
 	Rules []membership.QuorumRule `json:"rules,omitempty"`
 	// PriorVoterCount is the most voters that an untrusted reporter can have had when it lost data.

@@ -97,6 +97,14 @@ func (r *Recovery) MarkTrusted() { *r = Recovery{config: r.config} }
 // IsCollectingReports reports whether a round of probes is in progress.
 func (r *Recovery) IsCollectingReports() bool { return r.nonce != 0 }
 
+// RestartRound must follow each change of the Incarnations. The reports so far can be from a superseded incarnation, or
+// answer one.
+func (r *Recovery) RestartRound(now time.Duration) {
+	if r.IsCollectingReports() {
+		r.startRound(now)
+	}
+}
+
 func (r *Recovery) startRound(now time.Duration) {
 	r.roundStartTime, r.fenceTerm, r.startsEpoch = now, 0, false
 	r.reports, r.processIDs = map[uint64]Report{}, map[uint64]uint64{}
@@ -153,7 +161,9 @@ func (r *Recovery) AdvanceFence(now time.Duration, ownReport Report) Decision {
 	maps.DeleteFunc(fenced, func(_ uint64, answer Report) bool { return answer.Term < r.fenceTerm })
 	rules := listPossibleRules(fenced)
 	current := maps.Clone(fenced)
-	maps.DeleteFunc(current, func(_ uint64, answer Report) bool { return answer.Nonce != r.nonce })
+	maps.DeleteFunc(current, func(_ uint64, answer Report) bool {
+		return answer.Nonce != r.nonce || answer.HasUnsyncedIncarnations
+	})
 	isCovered := !slices.ContainsFunc(rules, func(rule membership.QuorumRule) bool { return !isCoveredBy(rule, current) })
 	_, isFenced := fenced[r.config.MemberID]
 	isVoter := slices.Contains(membership.ListVoterIDs(rules), r.config.MemberID)

@@ -92,7 +92,7 @@ func (f *FS) SimulatePowerLoss() {
 	defer f.mutex.Unlock()
 	f.endProcess()
 	f.dropUnsyncedState()
-	f.mountCount++
+	f.mountNumber++
 }
 
 func (f *FS) endProcess() {

@@ -21,7 +21,7 @@ func (f *FS) RestoreImage(image *Image) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.replaceTree(image)
-	f.mountCount++
+	f.mountNumber++
 }
 
 // RestoreFiles kills the process and copies image over the files in place: the mount and the inodes stay, and the
@@ -31,6 +31,14 @@ func (f *FS) RestoreFiles(image *Image) {
 	defer f.mutex.Unlock()
 	f.replaceTree(image)
 	f.root.visitTree(map[*inode]bool{}, func(node *inode) { node.changeTime = f.readWall() })
+}
+
+// RecreateFiles is RestoreFiles into an empty directory: every file also has the current time as its birth time.
+func (f *FS) RecreateFiles(image *Image) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.replaceTree(image)
+	f.root.visitTree(map[*inode]bool{}, func(node *inode) { node.birthTime, node.changeTime = f.readWall(), f.readWall() })
 }
 
 func (f *FS) replaceTree(image *Image) {
@@ -44,7 +52,7 @@ func (n *inode) cloneTree(clones map[*inode]*inode) *inode {
 		return clone
 	}
 	clone := &inode{
-		number: n.number, changeTime: n.changeTime, moveTime: n.moveTime,
+		number: n.number, birthTime: n.birthTime, changeTime: n.changeTime, moveTime: n.moveTime,
 		children: maps.Clone(n.children), data: slices.Clone(n.data), durableData: slices.Clone(n.data),
 	}
 	clones[n] = clone

@@ -27,7 +27,7 @@ type FS struct {
 	root          *inode
 	unsyncedNames []nameChange // in the order of execution
 	inodeCount    uint64
-	mountCount    uint64
+	mountNumber   uint64
 	processID     uint64 // increases with each crash, which invalidates files and process handles
 	capacityBytes int64
 
@@ -46,6 +46,7 @@ type handle struct {
 // New returns an empty file system whose faults are drawn from seed.
 func New(seed uint64) *FS {
 	disk := &FS{random: rand.New(rand.NewPCG(seed, 0)), readWall: time.Now, processID: 1, capacityBytes: defaultCapacityBytes}
+	disk.mountNumber = seed // It tells two disks apart.
 	disk.handle = handle{disk: disk}
 	disk.root = disk.newInode(true)
 	return disk
@@ -272,12 +273,17 @@ func (f *FS) computeUsedBytes() (usedBytes int64) {
 }
 
 func (h handle) GetInode(name string) (vfs.Inode, error) {
-	identity, err := h.GetIdentity(name)
+	identity, birthTime, err := h.getMetadata(name)
 	_, withoutMount, _ := strings.Cut(identity.Location, ", ")
-	return vfs.Inode{ID: withoutMount, ChangeTime: identity.ChangeTime}, err
+	return vfs.Inode{ID: withoutMount, ChangeTime: identity.ChangeTime, BirthTime: birthTime}, err
 }
 
-func (h handle) GetIdentity(name string) (identity vfs.Identity, err error) {
+func (h handle) GetIdentity(name string) (vfs.Identity, error) {
+	identity, _, err := h.getMetadata(name)
+	return identity, err
+}
+
+func (h handle) getMetadata(name string) (identity vfs.Identity, birthTime time.Time, err error) {
 	err = h.runOperation(OperationStat, name, func() error {
 		node := h.disk.root
 		for _, component := range splitPath(name) {
@@ -288,17 +294,17 @@ func (h handle) GetIdentity(name string) (identity vfs.Identity, err error) {
 				identity.MoveTime = node.moveTime
 			}
 		}
-		identity.Location = fmt.Sprintf("mount %d, path %s, inode %d", h.disk.mountCount, path.Clean(name), node.number)
-		identity.ChangeTime = node.changeTime
+		identity.Location = fmt.Sprintf("mount %d, path %s, inode %d", h.disk.mountNumber, path.Clean(name), node.number)
+		identity.ChangeTime, birthTime = node.changeTime, node.birthTime
 		return nil
 	})
-	return identity, err
+	return identity, birthTime, err
 }
 
 // inode is a file or a directory.
 type inode struct {
-	number               uint64
-	changeTime, moveTime time.Time
+	number                          uint64
+	birthTime, changeTime, moveTime time.Time
 
 	children, durableChildren map[string]*inode // nil for a file
 
@@ -308,7 +314,7 @@ type inode struct {
 
 func (f *FS) newInode(isDirectory bool) *inode {
 	f.inodeCount++
-	node := &inode{number: f.inodeCount, changeTime: f.readWall()}
+	node := &inode{number: f.inodeCount, birthTime: f.readWall(), changeTime: f.readWall()}
 	if isDirectory {
 		node.children, node.durableChildren = map[string]*inode{}, map[string]*inode{}
 	}

@@ -1,0 +1,35 @@
+package rejoin
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func isNeverRemoved(uint64) bool { return false }
+
+func TestMergeReportsSupersededIncarnations(t *testing.T) {
+	original, peer := NewIncarnations(1, nil), NewIncarnations(2, nil)
+	copied := NewIncarnations(1, original.GetEncoding())
+	copied.RaiseOwnNumber(100, 5)
+	require.Equal(t, Comparison{IsChanged: true}, peer.Merge(1, copied.GetEncoding(), isNeverRemoved))
+
+	peer = NewIncarnations(2, peer.GetEncoding())
+	require.Equal(t, Comparison{}, peer.Merge(1, copied.GetEncoding(), isNeverRemoved))
+	require.Equal(t, Comparison{}, peer.Merge(1, nil, isNeverRemoved), "a message of an earlier release")
+	require.Equal(t, Comparison{IsSenderSuperseded: true}, peer.Merge(1, original.GetEncoding(), isNeverRemoved))
+	require.EqualValues(t, 105, original.Merge(2, peer.GetEncoding(), isNeverRemoved).SupersedingNumber)
+
+	peer.Merge(3, NewIncarnations(3, nil).GetEncoding(), func(id uint64) bool { return id != 2 })
+	require.Equal(t, NewIncarnations(2, nil).GetEncoding(), peer.GetEncoding(), "removed members")
+}
+
+func FuzzMergeIsIdempotent(fuzz *testing.F) {
+	fuzz.Add(slices.Concat(NewIncarnations(2, nil).GetEncoding(), []byte{1}))
+	fuzz.Fuzz(func(t *testing.T, encoded []byte) {
+		incarnations := NewIncarnations(1, nil)
+		incarnations.Merge(2, encoded, isNeverRemoved)
+		require.False(t, incarnations.Merge(2, encoded, isNeverRemoved).IsChanged)
+	})
+}
