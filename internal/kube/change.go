@@ -55,7 +55,8 @@ func (p FieldPath) String() string { return strings.ReplaceAll(strings.Join(p, "
 // changedPath is a field that differs between two versions. isRemoved is also true for a list that has become shorter.
 type changedPath struct {
 	FieldPath
-	isRemoved bool
+	previous, current any
+	isRemoved         bool
 }
 
 func listChangedPaths(previous, current *Object) []changedPath {
@@ -84,11 +85,12 @@ func appendChangedPaths(paths []changedPath, path FieldPath, previous, current a
 	previousChildren, previousHasChildren := listChildren(previous)
 	currentChildren, currentHasChildren := listChildren(current)
 	// A list element that was added or removed is one change, not one for each of its fields.
-	isElement := len(path) > 0 && strings.HasPrefix(path[len(path)-1], "[")
+	isElement := len(path) > 0 && isElementLabel(path[len(path)-1])
 	if !previousHasChildren || !currentHasChildren || isElement && (previous == nil || current == nil) {
 		previousList, _ := previous.([]any)
 		currentList, _ := current.([]any)
-		return append(paths, changedPath{slices.Clone(path), current == nil || len(currentList) < len(previousList)})
+		isRemoved := current == nil || len(currentList) < len(previousList)
+		return append(paths, changedPath{slices.Clone(path), previous, current, isRemoved})
 	}
 	names := slices.AppendSeq(slices.Collect(maps.Keys(previousChildren)), maps.Keys(currentChildren))
 	slices.Sort(names)
@@ -96,8 +98,11 @@ func appendChangedPaths(paths []changedPath, path FieldPath, previous, current a
 	for _, name := range slices.Compact(names) {
 		paths = appendChangedPaths(paths, append(path, name), previousChildren[name], currentChildren[name])
 	}
-	if _, isList := current.([]any); isList && len(paths) == initialCount {
-		return append(paths, changedPath{FieldPath: slices.Clone(path)}) // Only the order of the elements differs.
+	if list, isList := current.([]any); isList && len(paths) == initialCount {
+		// Only the order of the elements differs.
+		previousList, _ := previous.([]any)
+		previous, current = listElementLabels(previousList), listElementLabels(list)
+		return append(paths, changedPath{slices.Clone(path), previous, current, false})
 	}
 	return paths
 }
@@ -109,21 +114,31 @@ func listChildren(value any) (children map[string]any, hasChildren bool) {
 		children, hasChildren = value.(map[string]any)
 		return children, hasChildren || value == nil
 	}
+	labels := listElementLabels(list)
 	children = make(map[string]any, len(list))
+	for index, label := range labels {
+		children[label] = list[index]
+	}
+	return children, len(labels) == len(list)
+}
+
+// listElementLabels returns the segment of a FieldPath for each element of a list of maps, and nil for any other list.
+func listElementLabels(list []any) (labels []string) {
+	isUsed := make(map[string]bool, len(list))
 	for index, element := range list {
 		fields, isMap := element.(map[string]any)
 		if !isMap {
-			return nil, false
+			return nil
 		}
-		var identity any = index
+		label := fmt.Sprintf("[%d]", index)
 		for _, name := range []string{"type", "name"} {
-			if text, isText := fields[name].(string); isText && children["["+text+"]"] == nil {
-				identity = text
+			if text, isText := fields[name].(string); isText && !isUsed["["+text+"]"] {
+				label = "[" + text + "]"
 			}
 		}
-		children[fmt.Sprintf("[%v]", identity)] = element
+		labels, isUsed[label] = append(labels, label), true
 	}
-	return children, true
+	return labels
 }
 
 // findManager prefers the managers whose entry the write added or stamped. Stamps have a resolution of one second, so
@@ -165,7 +180,7 @@ func getOwnedDepth(entry metav1.ManagedFieldsEntry, path FieldPath) (depth int) 
 		return 0
 	}
 	for _, name := range path {
-		if strings.HasPrefix(name, "[") {
+		if isElementLabel(name) {
 			break
 		}
 		if fieldSet = getNestedMap(fieldSet, "f:"+name); fieldSet == nil {

@@ -18,6 +18,8 @@ type Filter struct {
 	// Labels must match an object before or after a change, because the change may have added or removed a label. A
 	// negative requirement must hold for both versions, so that it always protects the objects that it names.
 	Labels labels.Requirements
+	// Release, if not nil, must contain an object before or after a change.
+	Release *HelmRelease
 	// ExcludedRefs are omitted, with the content of a Namespace or CRD. An empty Namespace or Name matches all.
 	ExcludedRefs []Ref
 	// ExcludedKeys are omitted. One that ends with a slash is a prefix.
@@ -32,7 +34,12 @@ type Filter struct {
 func (f *Filter) IsEmpty() bool { return !f.HasTerms() && f.OnlyKeys == nil }
 
 // HasTerms reports whether the filter has a selector or an exclusion.
-func (f *Filter) HasTerms() bool { return len(f.Labels)+len(f.ExcludedRefs)+len(f.ExcludedKeys) > 0 }
+func (f *Filter) HasTerms() bool {
+	return f.HasSelector() || len(f.ExcludedRefs)+len(f.ExcludedKeys) > 0
+}
+
+// HasSelector reports whether the filter depends on the metadata of objects.
+func (f *Filter) HasSelector() bool { return len(f.Labels) > 0 || f.Release != nil }
 
 // ExcludesKey reports whether key is omitted, whatever its labels are.
 func (f *Filter) ExcludesKey(key string) bool {
@@ -60,7 +67,8 @@ func (m *LabelMatch) AddVersion(filter *Filter, scope Selection, version *Entry)
 		m.IsUnreadable = m.IsUnreadable || version.IsKubernetes()
 		return
 	}
-	metadata, matchesAll := version.Object.Metadata, true
+	metadata := version.Object.Metadata
+	matchesAll := filter.Release == nil || filter.Release.containsObject(version.Object)
 	for _, requirement := range filter.Labels {
 		if !requirement.Matches(labels.Set(metadata.GetLabels())) {
 			matchesAll = false
@@ -81,5 +89,5 @@ func (f *Filter) MayMatchChange(scope Selection, objects [2]*Object, decodeErrs 
 	for index, object := range objects {
 		match.AddVersion(f, scope, &Entry{Object: object, DecodeErr: decodeErrs[index]})
 	}
-	return len(f.Labels) == 0 || match.MayMatch()
+	return !f.HasSelector() || match.MayMatch()
 }

@@ -44,8 +44,13 @@ func (d *Document) mergeManagedFields(source, live *Object) {
 			merged[index].fields = merged[index].fields.Union(ownership.fields)
 		}
 	}
+	d.setManagedFields(merged)
+}
+
+// setManagedFields omits the ownerships without fields.
+func (d *Document) setManagedFields(ownerships []fieldOwnership) {
 	var values [][]byte
-	for _, ownership := range merged {
+	for _, ownership := range ownerships {
 		if !ownership.fields.Empty() {
 			encoded, err := ownership.fields.ToJSON()
 			d.recordError(err)

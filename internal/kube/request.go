@@ -9,6 +9,10 @@ type Request struct {
 	// Revision is the revision to restore. With Undelete, deletions before it are ignored, and zero means the whole
 	// window or, for a Namespace or CRD, the moment at which its deletion began.
 	Revision int64
+	// LastReverted, if not zero, limits a restore to the changes that the revisions after Revision and up to it made.
+	LastReverted int64
+	// KeptFields retain their live values in the objects that a restore updates.
+	KeptFields []FieldPattern
 	// ObjectOnly omits the content of a Namespace or CRD, and what the garbage collector deleted with an object.
 	ObjectOnly bool
 	// Prune deletes the objects that did not exist at Revision.

@@ -45,7 +45,7 @@ func (a *app) newChangesCommand() *cobra.Command {
 				return err
 			}
 		}
-		if len(arguments) == 0 && options.target.namespace == "" {
+		if len(arguments) == 0 && options.target.namespace == "" && options.target.helmRelease == "" {
 			arguments, options.target.isPrefix = []string{a.store.Prefix}, true
 		}
 		selected, err := a.resolveTarget(ctx, options.target, arguments)

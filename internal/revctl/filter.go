@@ -20,13 +20,19 @@ import (
 func (f *targetFlags) registerFilterFlags(command *cobra.Command) {
 	command.Flags().StringArrayVarP(&f.selectors, "selector", "l", nil,
 		"only the objects that match the label `SELECTOR` before or after their change; with -n alone, also cluster-scoped ones")
+	command.Flags().StringVar(&f.helmRelease, "helm-release", "",
+		"only the objects and records of the Helm release `NAME`")
 	command.Flags().StringArrayVar(&f.exclusions, "exclude", nil, "omit each `TYPE[/NAME]`, NAMESPACE/TYPE/NAME, /KEY or /PREFIX/")
 }
 
 // resolveTarget returns the keys that the TARGET arguments and their flags select.
 func (a *app) resolveTarget(ctx context.Context, flags targetFlags, arguments []string) (selected *target, err error) {
 	switch hasScope := len(arguments) > 0 || flags.namespace != "" || flags.isPrefix; {
-	case !hasScope && flags.writtenRevisions != "":
+	case flags.helmRelease != "":
+		if selected, err = a.resolveHelmRelease(ctx, flags, arguments); err != nil {
+			return nil, err
+		}
+	case !hasScope && (flags.writtenRevisions != "" || flags.defaultsToAllKeys && len(flags.selectors) == 0):
 		selected = &target{Selection: kube.Selection{Keys: client.SelectPrefix("")}}
 	case !hasScope && len(flags.selectors) > 0:
 		selected = &target{Selection: kube.Selection{Keys: client.SelectPrefix(a.store.Prefix)}}

@@ -89,7 +89,7 @@ func (a *app) listExportedObjects(
 	objects = slices.DeleteFunc(objects, func(version *kube.Entry) bool {
 		var match kube.LabelMatch
 		match.AddVersion(&selected.filter, selection, version)
-		return selected.filter.ExcludesKey(string(version.Key)) || len(selected.filter.Labels) > 0 && !match.MayMatch()
+		return selected.filter.ExcludesKey(string(version.Key)) || selected.filter.HasSelector() && !match.MayMatch()
 	})
 	getOrder := func(version *kube.Entry) int {
 		return plan.GetWriteOrder(a.store.IdentifyKey(string(version.Key), version.Object).Path)

@@ -23,9 +23,10 @@ type stepRecord struct {
 	// DeletionRevision is the first write that marked or removed a deleted object.
 	DeletionRevision int64 `json:"deletion_revision,omitempty"`
 	// Rule is the number of the rule in docs/rewind-reference.md that put the object into the plan.
-	Rule    plan.Rule `json:"rule,omitempty"`
-	Fields  []string  `json:"fields,omitempty"`
-	Details []string  `json:"details,omitempty"`
+	Rule    plan.Rule     `json:"rule,omitempty"`
+	Fields  []string      `json:"fields,omitempty"`
+	Values  []fieldRecord `json:"values,omitempty"`
+	Details []string      `json:"details,omitempty"`
 }
 
 func newStepRecord(step *plan.Step) stepRecord {
@@ -116,6 +117,7 @@ func (r *restoreReport) formatPlan() string {
 	if omittedCount > 0 {
 		fmt.Fprintf(&text, "Not listed: %s. --dry-run lists all.\n", formatCount(omittedCount, "more key"))
 	}
+	text.WriteString(r.formatValues())
 	var totals []string
 	for _, action := range []kube.Action{kube.ActionCreate, kube.ActionUpdate, kube.ActionDelete, kube.ActionChoice, kube.ActionConflict, kube.ActionSkip, kube.ActionUnchanged} {
 		if count := actionCounts[action]; count > 0 {

@@ -28,13 +28,13 @@ Other keys are restored byte for byte. All changes are written or none, each in 
 ` + targetHelp + "\n\n" + timeHelp
 
 type restoreOptions struct {
-	target                          targetFlags
-	request                         kube.Request
-	includes                        []string
-	isRaw, isDryRun, skipsConflicts bool
-	usesBatches                     bool
-	reason                          string
-	verifyDelay                     time.Duration
+	target                             targetFlags
+	request                            kube.Request
+	includes                           []string
+	isRaw, isDryRun, skipsConflicts    bool
+	usesBatches, isRevert, showSecrets bool
+	reason                             string
+	verifyDelay                        time.Duration
 }
 
 func (o *restoreOptions) registerFlags(command *cobra.Command) {
@@ -58,7 +58,7 @@ func (a *app) newRestoreCommand() *cobra.Command {
 	var revision revisionFlags
 	command := &cobra.Command{
 		Use:        "restore TARGET (--revision N | --at TIME)",
-		SuggestFor: []string{"rollback", "revert", "rewind", "undo"},
+		SuggestFor: []string{"rollback", "rewind", "undo"},
 		Short:      "Return keys or objects to an earlier state",
 		Long:       "Return keys or objects to an earlier state, by a new write that watchers see.\n\n" + restoreHelp,
 		Example:    "  revctl restore deploy/web -n shop --at 10m\n  revctl restore /config/ --prefix --revision 41 --dry-run",
@@ -67,8 +67,7 @@ func (a *app) newRestoreCommand() *cobra.Command {
 	options.registerFlags(command)
 	revision.registerFlags(command, "restore the state as of")
 	command.Flags().BoolVar(&options.request.Prune, "prune", false, "delete the Kubernetes objects that were created since")
-	command.Flags().BoolVar(&options.request.OverwriteRecreated, "overwrite-recreated", false,
-		"give the old content to the Kubernetes objects that were created anew under the old names")
+	options.registerUpdateFlags(command)
 	command.Flags().StringVar(&options.target.writtenRevisions, "written-in", "", "only the keys that were written in the revisions `FIRST-LAST`")
 	a.runOnHistory(command, func() bool { return true }, func(ctx context.Context, arguments []string) (err error) {
 		if options.request.Revision, err = revision.resolveRevision(ctx, a); err != nil {
@@ -116,6 +115,9 @@ func (a *app) runRestore(ctx context.Context, options restoreOptions, arguments 
 		ctx = rpcmeta.AddReason(ctx, options.reason)
 	}
 	selected, err := a.resolveTarget(ctx, options.target, arguments)
+	if err == nil {
+		err = a.completeRevisions(ctx, selected, &options)
+	}
 	if err != nil {
 		return err
 	}
@@ -141,10 +143,14 @@ func (a *app) runRestore(ctx context.Context, options restoreOptions, arguments 
 		return err
 	}
 	isOneObject := selected.IsSingleKey() && (!selected.ref.HasContent() || options.request.ObjectOnly)
-	if options.isRaw && (selected.isRawKey || isOneObject) && a.backup == nil && !selected.filter.HasTerms() && len(options.includes) == 0 {
+	if options.isRaw && (selected.isRawKey || isOneObject) && a.backup == nil && !selected.filter.HasTerms() &&
+		len(options.includes)+len(options.request.KeptFields) == 0 && !options.isRevert {
 		return a.restoreRaw(ctx, selected, options, window.Revision)
 	}
 	plan, err := a.planWithAnswers(ctx, &options.request)
+	if err == nil {
+		err = checkHelmRecords(selected.filter.Release, plan)
+	}
 	switch {
 	case errors.Is(err, apply.ErrNoObjects) && selected.isRawKey:
 		return a.restoreBytes(ctx, selected, options, window.Revision)
@@ -253,6 +259,8 @@ func (a *app) printRetryNote(options restoreOptions, writtenCount int, err error
 	case a.gateway != nil:
 		a.printNote("The writes may be incomplete, and \"%s changes\" lists them. "+
 			"The same command with --skip-conflicts plans the remainder.", pluginName)
+	case options.isRevert:
+		a.printNote("The revert may be incomplete. The same command plans and writes the remainder.")
 	case options.request.Undelete:
 		a.printNote("The undelete may be incomplete. The same command plans and writes the remainder.")
 	default:
@@ -269,6 +277,7 @@ func (a *app) restoreObjects(ctx context.Context, selected *target, options rest
 			report.Choices = append(report.Choices, newChoiceRecord(step, a.store.Prefix))
 		}
 	}
+	a.addValues(report, plan.Steps, options)
 	for _, step := range plan.Omissions {
 		report.Omissions = append(report.Omissions, newStepRecord(step))
 	}
@@ -333,6 +342,8 @@ func (a *app) reviewPlan(ctx context.Context, selected *target, options restoreO
 		if selected.ref.HasContent() && selected.IsSingleKey() && options.request.Revision == 0 {
 			a.printNote("With --since TIME, the command also recreates those of its objects that were deleted separately.")
 		}
+	case writeCount == 0 && options.isRevert:
+		a.printText(formatEmptyRevert(options.request))
 	case writeCount == 0:
 		a.printText(fmt.Sprintf("Nothing to restore for %s from revision %d.\n", selected, options.request.Revision))
 	case options.isDryRun:

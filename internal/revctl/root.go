@@ -127,7 +127,7 @@ func (a *app) newRootCommand() *cobra.Command {
 
 	root.AddCommand(
 		a.newHistoryCommand(), a.newChangesCommand(), a.newGetCommand(), a.newDiffCommand(),
-		a.newRestoreCommand(), a.newUndeleteCommand(), a.newPutCommand(), a.newDeleteCommand(),
+		a.newRestoreCommand(), a.newRevertCommand(), a.newUndeleteCommand(), a.newPutCommand(), a.newDeleteCommand(),
 		a.newStatusCommand(), a.newMemberCommand(), a.newPurgeCommand(), a.newSnapshotCommand(), a.newImportCommand(),
 		a.newExportCommand(), a.newMigrateCommand(), a.newClusterVersionCommand(), a.newDoctorCommand(),
 		a.newKubeadmCommand(),
@@ -161,7 +161,9 @@ func (a *app) applyEnvironment() error {
 
 // checkFilterFlags refuses an empty value, as from an unset shell variable, for the flags whose absence selects other keys or versions.
 func checkFilterFlags(flags *pflag.FlagSet) error {
-	for _, name := range []string{"namespace", "since", "selector", "exclude", "written-in", "from-backup", "encryption-config"} {
+	for _, name := range []string{
+		"namespace", "since", "selector", "exclude", "written-in", "helm-release", "from-backup", "encryption-config",
+	} {
 		if !flags.Changed(name) {
 			continue
 		}

@@ -30,8 +30,10 @@ type targetFlags struct {
 	namespace string
 	isPrefix  bool
 	// The remaining flags narrow the target.
-	selectors, exclusions []string
-	writtenRevisions      string
+	selectors, exclusions         []string
+	writtenRevisions, helmRelease string
+	// defaultsToAllKeys permits an absent TARGET.
+	defaultsToAllKeys bool
 }
 
 func (f *targetFlags) registerFlags(command *cobra.Command, allowsPrefix bool) {
@@ -56,6 +58,8 @@ type target struct {
 	ref      kube.Ref
 	// arguments select the target again on a command line, and scopeArguments select it without the filter.
 	arguments, scopeArguments []string
+	// helmOperations are those of filter.Release in the window.
+	helmOperations []kube.HelmOperation
 }
 
 func (t *target) String() string { return formatCommand(t.arguments) }

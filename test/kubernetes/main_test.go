@@ -64,6 +64,8 @@ var commonRewindCases = map[string]func(*operator){
 	"RevokedTokens": testRevokedTokens, "ObjectsOwnedByCustomResource": testObjectsOwnedByCustomResource,
 	"FinishedJob": testFinishedJob, "ScheduledPod": testScheduledPod, "AllocatedDevice": testAllocatedDevice,
 	"ExportedManifests": testExportedManifests, "ReinstalledNamespace": testReinstalledNamespace,
+	"RevertedChange": testRevertedChange, "RevertedCustomResource": testRevertedCustomResource,
+	"HelmRelease": testHelmRelease,
 }
 
 // testLeaderKilled requires that no request fails, that a watch stays open and that controllers keep working.

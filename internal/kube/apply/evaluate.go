@@ -37,6 +37,7 @@ func (p *Plan) evaluateSteps(ctx context.Context, steps []*plan.Step) error {
 		}
 		if step.Source == nil {
 			e.evaluateRemoval(ctx, step)
+			e.CheckMerge(ctx, step)
 			e.ReserveAllocations(ctx, step)
 			continue
 		}
@@ -155,6 +156,7 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *plan.Step) {
 			step.Action = kube.ActionUpdate
 		}
 		e.checkLease(ctx, step)
+		e.CheckMerge(ctx, step)
 		for _, check := range []func(context.Context, *plan.Step){
 			e.CheckAPICreate,
 			e.CheckCredential, e.checkObject, e.CheckOverwrite, e.CheckRolloutRecord, e.CheckUnknownProgress, e.checkContainers, e.CheckAPIVersion,
@@ -179,8 +181,8 @@ func (e *evaluation) checkObject(ctx context.Context, step *plan.Step) {
 		if merged, err := kube.Decode(step.Key, step.Value); err == nil {
 			step.Fields = kube.DescribeChange(live, merged).Fields
 		}
-	case live != nil && step.Overwrites && step.Merged == nil:
-		step.Value, err = source.Value, step.MergeErr // The stored version has the other object's identity.
+	case live != nil && (step.Overwrites || step.IsSourceEdited) && step.Merged == nil:
+		step.Value, err = source.Value, step.MergeErr // No revision has this value.
 	case live != nil:
 		step.Value, err = step.Merged, step.MergeErr
 	default:

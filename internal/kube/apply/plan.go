@@ -75,7 +75,8 @@ func newPlan(store *scan.Store, request kube.Request, getTime func() time.Time) 
 
 // NeedsPlan reports whether the server's own restore cannot execute request, even for plain keys.
 func NeedsPlan(store *scan.Store, request kube.Request) bool {
-	return store.Backup != nil || !request.Filter.IsEmpty() || len(request.Includes) > 0
+	return store.Backup != nil || !request.Filter.IsEmpty() || len(request.Includes) > 0 ||
+		request.LastReverted != 0 || len(request.KeptFields) > 0
 }
 
 // PlanRestore decides, without writing, what request requires. getTime returns the current time.
@@ -115,6 +116,9 @@ func PlanRestore(
 	}
 	if err == nil {
 		err = p.refuseOwnerlessRecords(ctx, steps)
+	}
+	if err == nil {
+		err = kinds.CheckKeptFields(request.KeptFields, steps)
 	}
 	plan.SortForWriting(steps)
 	p.setSteps(steps)

@@ -91,7 +91,7 @@ func (p *Planner) coversChild(parent *Step, child graph.Link) bool {
 	if !parent.IsNamed && !selection.SelectsKey(child.Key) {
 		return false
 	}
-	if len(filter.Labels) == 0 {
+	if !filter.HasSelector() {
 		return true
 	}
 	var match kube.LabelMatch
@@ -110,7 +110,7 @@ func (p *Planner) AddCandidate(parent *Step, object *graph.Incarnation, revision
 			Incarnation:  object,
 			CascadeOwner: cmp.Or(parent.CascadeOwner, parent),
 		}
-		step.LabelMatch.IsUnreadable = len(p.Request.Filter.Labels) > 0 && parent.Ref.HasContent() && object.UID == ""
+		step.LabelMatch.IsUnreadable = p.Request.Filter.HasSelector() && parent.Ref.HasContent() && object.UID == ""
 		p.addCandidate(step)
 	}
 	step.Parents, step.isOutsideRequest, step.hasBaseValue = append(step.Parents, parent), false, false

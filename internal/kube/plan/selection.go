@@ -25,11 +25,13 @@ func SelectSteps(g *graph.Graph, request kube.Request) (steps []*Step) {
 		selectObject := step.selectAtRevision
 		if request.Undelete {
 			selectObject = step.selectLastDeleted
+		} else if request.LastReverted != 0 {
+			selectObject = step.selectReverted
 		}
 		if !selectObject(g, request) {
 			continue
 		}
-		if len(request.Filter.Labels) > 0 {
+		if request.Filter.HasSelector() {
 			step.LabelMatch.AddVersion(&request.Filter, request.Selection,
 				cmp.Or(step.Source, step.Incarnation.GetLastVersion()))
 			step.LabelMatch.AddVersion(&request.Filter, request.Selection, g.FindLive(key).GetLastVersion())
@@ -38,6 +40,9 @@ func SelectSteps(g *graph.Graph, request kube.Request) (steps []*Step) {
 				continue
 			}
 			step.ReplacesLive = step.ReplacesLive && step.LabelMatch.MayMatch()
+		}
+		if len(request.KeptFields) > 0 && step.Rule == RuleRestore {
+			step.keepLiveFields(g, request)
 		}
 		steps = append(steps, step)
 	}

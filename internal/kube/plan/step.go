@@ -24,6 +24,7 @@ const (
 	RuleUID        Rule = 5
 	RuleOmission   Rule = 7
 	RuleChoice     Rule = 8
+	RuleRevert     Rule = 9
 )
 
 // Step is the decision about one key.
@@ -75,6 +76,7 @@ type Step struct {
 	// IsOptional is true if the restore may proceed after a controller has deleted the object.
 	IsOptional bool
 
+	MergeState
 	AdapterState
 	EvaluationState
 	Placement

@@ -277,7 +277,7 @@ func (s *Store) ListChangedKeys(
 	)
 	matches := make([]kube.LabelMatch, len(positions))
 	for _, revision := range []int64{fromRevision, toRevision} {
-		if err != nil || len(filter.Labels) == 0 {
+		if err != nil || !filter.HasSelector() {
 			break
 		}
 		for index := range positions {
@@ -294,7 +294,7 @@ func (s *Store) ListChangedKeys(
 	}
 	var keys []string
 	for index, position := range positions {
-		if len(filter.Labels) == 0 || matches[index].MayMatch() {
+		if !filter.HasSelector() || matches[index].MayMatch() {
 			keys = append(keys, position.Key)
 		}
 	}

@@ -50,12 +50,14 @@ func (s *scanner) listSelectedChanges(
 		}
 		selectedKeys[key] = 0
 	}
-	s.selected = listing{
-		selection,
-		minRevision,
-		s.listChanges(ctx, selection, client.ListOptions{MinRevision: minRevision}),
+	var listed []change
+	if s.request.LastReverted != 0 {
+		listed = s.listRevertedChanges(ctx, selection, minRevision)
+	} else {
+		listed = s.listChanges(ctx, selection, client.ListOptions{MinRevision: minRevision})
+		s.selected = listing{selection, minRevision, listed}
 	}
-	for _, change := range s.selected.changes {
+	for _, change := range listed {
 		if !isOmitted(change.Key) && !s.request.Filter.ExcludesKey(change.Key) {
 			changes, selectedKeys[change.Key] = append(changes, change), max(selectedKeys[change.Key], change.Revision)
 		}
@@ -82,9 +84,9 @@ func countRemovedKeys(changes []change) int {
 
 // readSelection reads what rules 1 and 2 need of the changed keys of selection.
 func (s *scanner) readSelection(ctx context.Context, selection kube.Selection, revision int64) {
-	hasLabels := len(s.request.Filter.Labels) > 0
+	hasLabels, isRevert := s.request.Filter.HasSelector(), s.request.LastReverted != 0
 	isNeverRestored := func(key string) bool { return kube.ExcludedResources[kube.ParseKey(s.store.Prefix, key).Path] != "" }
-	isOmitted := func(key string) bool { return hasLabels && isNeverRestored(key) }
+	isOmitted := func(key string) bool { return (hasLabels || isRevert) && isNeverRestored(key) }
 	changes := s.listSelectedChanges(ctx, selection, revision, isOmitted)
 	intactRevisions := map[kube.Ref]int64{}
 	if !s.request.Undelete && !selection.IsSingleKey() {
@@ -115,12 +117,16 @@ func (s *scanner) readSelection(ctx context.Context, selection kube.Selection, r
 		}
 		// The changes that are derived from a backup share one revision.
 		mayBeLive := lastRemovals[key] == 0 || lastRemovals[key] < lastRevision || s.store.Backup != nil
-		isNeeded := hasLabels || selection.IsSingleKey() || s.request.Undelete && !isNeverRestored(key)
+		isNeeded := hasLabels || selection.IsSingleKey() || s.request.Undelete && !isNeverRestored(key) ||
+			len(s.request.KeptFields) > 0
 		if mayBeLive && (isNeeded || lastRemovals[key] != 0) {
 			reads = append(reads, s.getLiveVersion(key))
 		}
 	}
 	s.readVersions(ctx, append(reads, removals...))
+	if isRevert {
+		s.readLaterVersions(ctx, selection)
+	}
 }
 
 // readIntactRevisions returns the last intact revision of each Namespace and CRD of selection that was terminating at

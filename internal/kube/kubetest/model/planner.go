@@ -33,6 +33,11 @@ type Request struct {
 	Prune    bool
 	// FirstWritten and LastWritten are the range of --written-in in an undo, whose Revision is FirstWritten-1.
 	FirstWritten, LastWritten int64
+	// LastReverted makes the command a revert of the revisions after Revision and up to it.
+	LastReverted int64
+	// KeptFields are the arguments of --keep, and HelmRelease that of --helm-release in MainNamespace.
+	KeptFields  []string
+	HelmRelease string
 
 	// The remaining fields answer choices.
 	Includes                []Candidate

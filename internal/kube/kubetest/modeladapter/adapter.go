@@ -66,6 +66,13 @@ func convertRequest(history []model.Version, request model.Request) kube.Request
 	for _, candidate := range request.Includes {
 		converted.Includes[candidate.Key] = candidate.Revision
 	}
+	converted.LastReverted = request.LastReverted
+	for _, field := range request.KeptFields {
+		converted.KeptFields = append(converted.KeptFields, kube.FieldPattern(field))
+	}
+	if request.HelmRelease != "" {
+		converted.Filter.Release = &kube.HelmRelease{Namespace: model.MainNamespace, Name: request.HelmRelease}
+	}
 	if request.IsUndelete && request.Revision > 0 {
 		converted.Revision++
 	}

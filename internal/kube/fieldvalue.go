@@ -1,0 +1,28 @@
+package kube
+
+import "slices"
+
+// FieldValues holds a field of two versions as JSON values, of which an absent one is nil.
+type FieldValues struct {
+	Path     FieldPath
+	Old, New any
+}
+
+// ListFieldValues returns the fields of DescribeChange with their values. Without showSecrets, it masks the data and
+// all annotations of a Secret, because tools copy the former into the latter.
+func ListFieldValues(previous, current *Object, showSecrets bool) (fields []FieldValues) {
+	maskedPaths := []FieldPath{{"data"}, {"stringData"}, {fieldMetadata.Name, fieldAnnotations.Name}}
+	isMasked := !showSecrets && (previous.IsSecret() || current.IsSecret())
+	for _, changed := range listChangedPaths(previous, current) {
+		field := FieldValues{changed.FieldPath, changed.previous, changed.current}
+		if isMasked && slices.ContainsFunc(maskedPaths, field.Path.HasPrefix) {
+			for _, value := range []*any{&field.Old, &field.New} {
+				if *value != nil {
+					*value = maskText
+				}
+			}
+		}
+		fields = append(fields, field)
+	}
+	return fields
+}

@@ -1,0 +1,121 @@
+package kube
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/base64"
+	"encoding/json"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	corev1 "k8s.io/api/core/v1"
+)
+
+const (
+	helmNameAnnotation = "meta.helm.sh/release-name"
+	// maxHelmRecordBytes bounds the decompressed content of a record.
+	maxHelmRecordBytes = 64 << 20
+)
+
+// manifestNamespacePattern also matches the namespaces that an object only refers to.
+var manifestNamespacePattern = regexp.MustCompile(`namespace"?:[ \t]*["']?([a-z0-9-]+)`)
+
+// HelmRelease identifies the objects that Helm has annotated for a release, and its records. A record is the Secret or
+// ConfigMap that describes one Helm revision.
+type HelmRelease struct{ Namespace, Name string }
+
+// ListRecordPrefixes returns the Refs whose keys are prefixes of those of the records.
+func (r HelmRelease) ListRecordPrefixes(prefix string) []Ref {
+	ref := Ref{Prefix: prefix, Path: PathSecrets, Namespace: r.Namespace, Name: "sh.helm.release.v1." + r.Name + ".v"}
+	return []Ref{ref, ref.ReplacePath(PathConfigMaps)}
+}
+
+// GetRecordNumber returns the Helm revision that the object of ref records, or zero.
+func (r HelmRelease) GetRecordNumber(ref Ref) uint64 {
+	for _, prefix := range r.ListRecordPrefixes(ref.Prefix) {
+		if suffix, hasPrefix := strings.CutPrefix(ref.GetKey(), prefix.GetKey()); hasPrefix {
+			number, _ := strconv.ParseUint(suffix, 10, 64) // The suffix of another release's record is no number.
+			return number
+		}
+	}
+	return 0
+}
+
+func (r HelmRelease) containsObject(object *Object) bool {
+	annotations := object.Metadata.GetAnnotations()
+	return annotations[helmNameAnnotation] == r.Name && annotations[helmNamespaceAnnotation] == r.Namespace ||
+		r.GetRecordNumber(object.InferRef("", "")) != 0
+}
+
+// IsConfinedTo reports whether the manifest in record names no other namespace than that of the release.
+func (r HelmRelease) IsConfinedTo(record *Object) bool {
+	encoded := []byte(ConvertObject[corev1.ConfigMap](record).Data["release"])
+	if record.IsSecret() {
+		encoded = ConvertObject[corev1.Secret](record).Data["release"]
+	}
+	var content struct{ Manifest string }
+	reader, err := gzip.NewReader(base64.NewDecoder(base64.StdEncoding, bytes.NewReader(encoded)))
+	if err != nil || json.NewDecoder(io.LimitReader(reader, maxHelmRecordBytes)).Decode(&content) != nil {
+		return false
+	}
+	return !slices.ContainsFunc(manifestNamespacePattern.FindAllStringSubmatch(content.Manifest, -1),
+		func(match []string) bool { return match[1] != r.Namespace })
+}
+
+// HelmWrite is one write of a record.
+type HelmWrite struct {
+	Revision int64
+	Number   uint64
+	// Record is nil for a deletion.
+	Record     *Object
+	IsRestored bool
+}
+
+// HelmOperation is one install, upgrade, rollback or uninstall.
+type HelmOperation struct {
+	// Verb is the Helm command, and Number the Helm revision that it has created or uninstalled.
+	Verb   string
+	Number uint64
+	// FirstRevision and LastRevision enclose its writes. LastRevision is zero while it is pending.
+	FirstRevision, LastRevision int64
+}
+
+// helmVerbs holds the command that gives a record each transient status.
+var helmVerbs = map[string]string{
+	"pending-install": "install", "pending-upgrade": "upgrade", "pending-rollback": "rollback",
+	"uninstalling": "uninstall",
+}
+
+// FindHelmOperations returns the operations that began in writes. Both are ordered oldest first. Helm gives a record a
+// transient status before it writes any object, and replaces that status last.
+func FindHelmOperations(writes []HelmWrite) (operations []HelmOperation) {
+	var pending *HelmOperation
+	for _, write := range writes {
+		var verb string
+		if write.Record != nil && !write.IsRestored {
+			verb = helmVerbs[write.Record.Metadata.GetLabels()["status"]]
+		}
+		switch {
+		case pending == nil:
+		case verb == pending.Verb && write.Number == pending.Number:
+			continue
+		case verb != "" || write.IsRestored:
+			pending.LastRevision, pending = write.Revision-1, nil
+		case write.Number == pending.Number:
+			pending.LastRevision, pending = write.Revision, nil
+		}
+		if verb != "" {
+			operations = append(operations, HelmOperation{verb, write.Number, write.Revision, 0})
+			pending = &operations[len(operations)-1]
+		}
+	}
+	return operations
+}
+
+// Overlaps reports whether the operation has begun by lastRevision, and has not ended before firstRevision.
+func (o HelmOperation) Overlaps(firstRevision, lastRevision int64) bool {
+	return o.FirstRevision <= lastRevision && (o.LastRevision == 0 || o.LastRevision >= firstRevision)
+}

@@ -1,0 +1,65 @@
+package kube_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/base64"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	corev1 "k8s.io/api/core/v1"
+
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+)
+
+func newHelmRecord(t *testing.T, status string, content []byte) *kube.Object {
+	secret := &corev1.Secret{ObjectMeta: kubetest.NewMetadata("record"), Data: map[string][]byte{"release": content}}
+	secret.Labels = map[string]string{"status": status}
+	return decodeObject(t, "/record", kubetest.Encode(secret))
+}
+
+func TestFindHelmOperations(t *testing.T) {
+	// Each write is a Helm revision and a status. The revisions of the store are 10, 20 and so on.
+	for history, expected := range map[string]string{
+		"1 deployed, 2 pending-upgrade, 1 superseded, 2 deployed, 2 deployed": "[{upgrade 2 20 40}]",
+		"1 pending-install, 1 deployed, 1 uninstalling, 1 absent":             "[{install 1 10 20} {uninstall 1 30 40}]",
+		"2 pending-upgrade, 3 pending-rollback, 1 superseded":                 "[{upgrade 2 10 19} {rollback 3 20 0}]",
+		"2 pending-upgrade, 2 restored, 2 absent":                             "[{upgrade 2 10 19}]",
+	} {
+		var writes []kube.HelmWrite
+		for index, text := range strings.Split(history, ", ") {
+			write, status := kube.HelmWrite{Revision: int64(index+1) * 10}, ""
+			_, err := fmt.Sscan(text, &write.Number, &status)
+			require.NoError(t, err)
+			if write.IsRestored = status == "restored"; status != "absent" {
+				write.Record = newHelmRecord(t, status, nil)
+			}
+			writes = append(writes, write)
+		}
+		require.Equal(t, expected, fmt.Sprint(kube.FindHelmOperations(writes)), history)
+	}
+}
+
+// FuzzHelmRecord requires that a record is confined only if it can be decoded and names no other namespace.
+func FuzzHelmRecord(f *testing.F) {
+	f.Add("metadata:\n  namespace: shop\n")
+	f.Add("{metadata: {namespace: \"kube-system\"}}")
+	f.Fuzz(func(t *testing.T, manifest string) {
+		release := kube.HelmRelease{Namespace: "shop", Name: "web"}
+		isConfined := func(manifest string) bool {
+			var compressed bytes.Buffer
+			writer := gzip.NewWriter(&compressed)
+			fmt.Fprintf(writer, `{"manifest":%q}`, manifest)
+			require.NoError(t, writer.Close())
+			return release.IsConfinedTo(
+				newHelmRecord(t, "deployed", base64.StdEncoding.AppendEncode(nil, compressed.Bytes())),
+			)
+		}
+		require.True(t, isConfined("namespace: shop"))
+		require.False(t, isConfined(manifest+"\n  namespace: other"))
+		require.False(t, release.IsConfinedTo(newHelmRecord(t, "deployed", []byte("?"+manifest))))
+	})
+}

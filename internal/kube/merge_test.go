@@ -1,0 +1,209 @@
+package kube_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+	appsv1 "k8s.io/api/apps/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"sigs.k8s.io/yaml"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+)
+
+// parsePodSpec returns a Deployment whose Pods have spec, which is YAML without its braces.
+func parsePodSpec(t *testing.T, spec string) *appsv1.Deployment {
+	deployment := &appsv1.Deployment{ObjectMeta: kubetest.NewMetadata("web")}
+	require.NoError(t, yaml.UnmarshalStrict([]byte("{"+spec+"}"), &deployment.Spec.Template.Spec))
+	return deployment
+}
+
+// putVersions writes three versions of a Deployment, and returns the request that reverts the second.
+func (f *fixture) putVersions(old, base, live *appsv1.Deployment) kube.Request {
+	request := kube.Request{Revision: f.putObject(deploymentKey, old), Prune: true}
+	request.LastReverted = f.putObject(deploymentKey, base)
+	f.putObject(deploymentKey, live)
+	return request
+}
+
+func TestRevertMergesFields(t *testing.T) {
+	formatContainer := func(fields string) string { return "containers: [{name: web, " + fields + "}]" }
+	formatEnv := func(variables string) string {
+		var elements []string
+		for variable := range strings.FieldsSeq(variables) {
+			name, value, _ := strings.Cut(variable, "=")
+			elements = append(elements, fmt.Sprintf("{name: %s, value: %q}", name, value))
+		}
+		return formatContainer("env: [" + strings.Join(elements, ", ") + "]")
+	}
+	const mount, volume = "volumeMounts: [{name: data, mountPath: /data}]", ", volumes: [{name: data}]"
+	c, e := formatContainer, formatEnv
+	const sidecar = "containers: [{name: web, image: b}, {name: log, image: l}]"
+	// expected is the result or, if it ends with a period, the conflict.
+	tests := map[string]struct{ old, base, live, keep, expected string }{
+		"scalar": {c("image: a"), c("image: b"), c("image: b, tty: true"), "", c("image: a, tty: true")},
+		"changed again": {
+			c("image: a"), c("image: b"), c("image: c"), "", "containers[web].image has been changed again.",
+		},
+		"kept conflict": {
+			c("image: a"), c("image: b, tty: true"), c("image: c, tty: true"), "[web].image", c("image: c"),
+		},
+		"kept by index": {
+			c("image: a"), c("image: b, tty: true"), c("image: b, tty: true"), "[0].tty", c("image: a, tty: true"),
+		},
+		"kept by wildcard": {c("image: a"), sidecar, sidecar, "[*].image", c("image: b")},
+		"kept in removed": {
+			c("image: a"), sidecar, sidecar, "[log].image", "containers[log] can only be kept as a whole.",
+		},
+		"kept absence": {
+			c("image: a, env: [{name: A}]"), c("image: b"), c("image: b"), "[web].env[A]", c("image: a"),
+		},
+		"added element":   {e("A=1"), e("A=1 B=2"), e("C=3 A=1 B=2"), "", e("C=3 A=1")},
+		"removed element": {e("A=1 B=2 C=3"), e("A=1 C=3"), e("D=4 A=1 C=5"), "", e("D=4 A=1 B=2 C=5")},
+		"added list":      {e(""), e("A=1"), e("A=1 B=2"), "", e("B=2")},
+		"edited addition": {e(""), e("A=1"), e("A=2"), "", "env[A] has been changed again."},
+		"order":           {e("A=1 B=2"), e("B=2 A=1"), e("B=2 A=3 C=4"), "", e("A=3 C=4 B=2")},
+		"later order":     {e("A=1 B=2"), e("A=3 B=2"), e("B=2 A=3"), "", e("B=2 A=1")},
+		"two orders":      {e("A=1 B=2 C=3"), e("B=2 A=1 C=3"), e("B=2 C=3 A=1"), "", "env has been changed again."},
+		"repeated key":    {e("A=1 A=2"), e("A=3 A=2"), e("A=3 A=4"), "", "env has been changed again."},
+		"atomic list": {
+			c("args: [a]"), c("args: [a, b]"), c("args: [a, b, c]"), "", "args has been changed again.",
+		},
+		"added struct": {
+			c(""), c("livenessProbe: {grpc: {port: 1}}"), c("livenessProbe: {grpc: {port: 1}, periodSeconds: 5}"), "",
+			"livenessProbe has been changed again.",
+		},
+		"quantities": {
+			c("resources: {limits: {cpu: 1}}"), c("resources: {limits: {cpu: 2}}"),
+			c("resources: {limits: {cpu: 2, memory: 1Gi}}"), "", c("resources: {limits: {cpu: 1, memory: 1Gi}}"),
+		},
+		"request above limit": {
+			c("resources: {limits: {cpu: 1}}"), c("resources: {limits: {cpu: 3}}"),
+			c("resources: {limits: {cpu: 3}, requests: {cpu: 2}}"), "", "more cpu than its limit.",
+		},
+		"absent volume": {c(""), c("") + volume, c(mount) + volume, "", "would mount the absent volume data."},
+		"inlined struct": {
+			"volumes: [{name: v, configMap: {name: a}}]", "volumes: [{name: v, configMap: {name: b}}]",
+			"volumes: [{name: v, configMap: {name: b, optional: true}}]", "",
+			"volumes: [{name: v, configMap: {name: a, optional: true}}]",
+		},
+	}
+	runWithEachEncoding(t, func(t *testing.T, f *fixture) {
+		for name, test := range tests {
+			request := f.putVersions(parsePodSpec(t, test.old), parsePodSpec(t, test.base), parsePodSpec(t, test.live))
+			if test.keep != "" {
+				request.KeptFields = []kube.FieldPattern{"spec.template.spec.containers" + kube.FieldPattern(test.keep)}
+			}
+			planned := f.makePlan(client.SelectPrefix(""), request)
+			if conflict, isConflict := strings.CutSuffix(test.expected, "."); isConflict {
+				requireDecision(t, planned, kube.ActionConflict, conflict)
+				continue
+			}
+			require.NoError(t, f.applyPlan(planned), name)
+			// The bytes are those that the API server would store, or its next status update would look like a change.
+			expected, actual := f.encodeObject(parsePodSpec(t, test.expected)), f.getValue(deploymentKey)
+			require.True(t, newEntry(t, actual).IsEquivalent(newEntry(t, expected)), "%s: %s\n%q\n%q", name,
+				planned.Steps[0].Details, actual, expected)
+			requireDecision(t, f.makePlan(client.SelectPrefix(""), request), kube.ActionUnchanged, "")
+		}
+	})
+}
+
+func newEntry(t *testing.T, value string) *kube.Entry {
+	return kube.NewEntry(nil, decodeObject(t, deploymentKey, value), nil)
+}
+
+func TestRevertMergesUnknownFields(t *testing.T) {
+	f := startFixture(t)
+	encodeVersion := func(image string, reverted, retained uint64) string {
+		fields := protowire.AppendVarint(protowire.AppendTag(nil, 90, protowire.VarintType), reverted)
+		fields = protowire.AppendVarint(protowire.AppendTag(fields, 91, protowire.VarintType), retained)
+		return kubetest.Encode(newDeployment(image, 0), fields...)
+	}
+	request := kube.Request{Revision: f.putValue(deploymentKey, encodeVersion("a", 1, 1))}
+	request.LastReverted = f.putValue(deploymentKey, encodeVersion("a", 2, 1))
+	f.putValue(deploymentKey, encodeVersion("b", 2, 2))
+	f.restoreKey(deploymentKey, request)
+	require.Equal(t, encodeVersion("b", 1, 2), f.getValue(deploymentKey))
+}
+
+func TestRevertFollowsManagedFieldsAndAppliedManifest(t *testing.T) {
+	const ports = `"f:spec":{"f:template":{"f:spec":{"f:containers":{"k:{\"name\":\"web\"}":{"f:ports":{%s}}}}}}`
+	const annotation = "kubectl.kubernetes.io/last-applied-configuration"
+	newVersion := func(tcpName, udpName, tcpManager, udpManager string) *appsv1.Deployment {
+		deployment := parsePodSpec(t, fmt.Sprintf(`containers: [{name: web, ports: [
+			{containerPort: 53, protocol: TCP, name: %s}, {containerPort: 53, protocol: UDP, name: %s}]}]`,
+			tcpName, udpName))
+		deployment.Annotations = map[string]string{
+			annotation: fmt.Sprintf(`{"tcp":%q,"udp":%q}`+"\n", tcpName, udpName),
+		}
+		for _, owned := range [][]string{{udpManager, "UDP"}, {tcpManager, "TCP"}} {
+			fields := fmt.Sprintf(ports, `"k:{\"containerPort\":53,\"protocol\":\"`+owned[1]+`\"}":{"f:name":{}}`)
+			deployment.ManagedFields = append(deployment.ManagedFields,
+				metav1.ManagedFieldsEntry{Manager: owned[0], FieldsV1: metav1.NewFieldsV1("{" + fields + "}")})
+		}
+		return deployment
+	}
+	runWithEachEncoding(t, func(t *testing.T, f *fixture) {
+		f.restoreKey(deploymentKey, f.putVersions(newVersion("a", "b", "first", "second"),
+			newVersion("c", "b", "reverted", "second"), newVersion("c", "d", "reverted", "later")))
+		expected, actual := newVersion("a", "d", "first", "later"), readObject[*appsv1.Deployment](f, deploymentKey)
+		require.Equal(t, expected.Spec, actual.Spec)
+		require.Equal(t, expected.ObjectMeta, actual.ObjectMeta)
+	})
+}
+
+func TestRevertIsGuardedAgainstLaterWrites(t *testing.T) {
+	f := startFixture(t)
+	old, base, live := newDeployment("web:1", 1), newDeployment("web:2", 2), newDeployment("web:2", 3)
+	live.Spec.Replicas = new(int32(12))
+	request := f.putVersions(old, base, live)
+	planned := f.makePlan(client.SelectKey(deploymentKey), request)
+	live.Spec.Replicas = new(int32(13))
+	f.putObject(deploymentKey, live)
+	require.ErrorIs(t, f.applyPlan(planned), client.ErrConflict)
+
+	planned = f.makePlan(client.SelectKey(deploymentKey), request)
+	live.Status.Replicas = 13
+	f.putObject(deploymentKey, live)
+	require.NoError(t, f.applyPlan(planned))
+	old.Spec.Replicas, old.Status, old.Generation = live.Spec.Replicas, live.Status, 4
+	require.Equal(t, kubetest.Encode(old), f.getValue(deploymentKey))
+}
+
+// FuzzMergeVersions requires that a merge of JSON objects succeeds, and is idempotent unless it has a conflict.
+func FuzzMergeVersions(f *testing.F) {
+	f.Add(
+		`{"a":[{"name":"x"}]}`,
+		`{"a":[{"name":"x","b":1},{"name":"y"}]}`,
+		`{"a":[{"name":"y"},{"name":"z"}]}`,
+		"spec.a[y]",
+	)
+	f.Add(`{"labels":{"":1}}`, `{"labels":[]}`, `{"labels":{"a.b":null}}`, `{.spec.labels.a\.b}`)
+	f.Add(`[1]`, `null`, `"x"`, "[")
+	f.Fuzz(func(t *testing.T, oldSpec, baseSpec, liveSpec, patternText string) {
+		var versions []*kube.Object
+		for _, spec := range []string{oldSpec, baseSpec, liveSpec} {
+			const header = `{"apiVersion":"example.com/v1","kind":"Widget","metadata":{"name":"web"},"spec":`
+			version, err := kube.Decode("/web", []byte(header+spec+"}"))
+			if err != nil {
+				return
+			}
+			versions = append(versions, version)
+		}
+		pattern, _ := kube.ParseFieldPattern(patternText)
+		keptPaths, _ := kube.MatchPatterns([]kube.FieldPattern{pattern}, versions[0], versions[2])
+		merged, conflicts, err := kube.MergeVersions("/web", versions[0], versions[1], versions[2], keptPaths)
+		if err != nil || len(conflicts) > 0 {
+			return
+		}
+		repeated, _, err := kube.MergeVersions("/web", versions[0], versions[1], merged, keptPaths)
+		require.NoError(t, err)
+		require.Empty(t, kube.DescribeChange(merged, repeated).Fields)
+	})
+}

@@ -1,0 +1,125 @@
+package revctl
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
+)
+
+// resolveHelmRelease selects the objects and records of the release in flags.
+func (a *app) resolveHelmRelease(ctx context.Context, flags targetFlags, arguments []string) (*target, error) {
+	if len(arguments) > 0 || flags.isPrefix || len(flags.selectors) > 0 {
+		return nil, errors.New("--helm-release selects a whole release, so it takes no TARGET, --prefix or --selector")
+	}
+	release := kube.HelmRelease{
+		Namespace: cmp.Or(strings.ToLower(strings.TrimSpace(flags.namespace)), "default"),
+		Name:      strings.ToLower(strings.TrimSpace(flags.helmRelease)),
+	}
+	writes, err := a.listHelmWrites(ctx, release)
+	if err != nil {
+		return nil, fmt.Errorf("--helm-release %s: %w", release.Name, err)
+	}
+	selected := &target{
+		Selection: kube.SelectNamespace(a.store.Prefix, release.Namespace), filter: kube.Filter{Release: &release},
+		arguments:      []string{"--helm-release", release.Name, "-n", release.Namespace},
+		helmOperations: kube.FindHelmOperations(writes),
+	}
+	selected.WithClusterScoped = true
+	isChecked := map[string]bool{}
+	for _, write := range writes {
+		if record := write.Record; record != nil && !isChecked[string(record.Metadata.GetUID())] {
+			if isChecked[string(record.Metadata.GetUID())] = true; !release.IsConfinedTo(record) {
+				selected.Selection = kube.Selection{Keys: client.SelectPrefix(a.store.Prefix)}
+			}
+		}
+	}
+	return selected, nil
+}
+
+// listHelmWrites returns the retained versions of the records of release, oldest first. There is at least one.
+func (a *app) listHelmWrites(ctx context.Context, release kube.HelmRelease) (writes []kube.HelmWrite, err error) {
+	for _, prefix := range release.ListRecordPrefixes(a.store.Prefix) {
+		options := client.ListOptions{WithValues: true, PageSize: versionsPerGroup}
+		for version, err := range a.getHistoryClient().ListVersions(ctx, client.SelectPrefix(prefix.GetKey()), options) {
+			if err != nil {
+				return nil, err
+			}
+			key := string(version.GetKey())
+			write := kube.HelmWrite{
+				Revision: version.GetRevision(), Number: release.GetRecordNumber(kube.ParseKey(a.store.Prefix, key)),
+				IsRestored: version.GetRestoredFrom() != 0,
+			}
+			if write.Number == 0 {
+				continue
+			}
+			if version.GetOperation() != historypb.Operation_OPERATION_DELETE {
+				if write.Record, err = a.store.DecodeValue(ctx, key, version.GetValue()); err != nil {
+					return nil, fmt.Errorf("read its record %s: %w", key, err)
+				}
+			}
+			writes = append(writes, write)
+		}
+	}
+	if len(writes) == 0 {
+		return nil, fmt.Errorf("its record in namespace %s was %w; \"helm list -A\" shows the releases",
+			release.Namespace, errNotFound)
+	}
+	slices.SortFunc(writes, func(a, b kube.HelmWrite) int { return cmp.Compare(a.Revision, b.Revision) })
+	return writes, nil
+}
+
+// alignWithHelm extends the revisions of request, so that it undoes whole operations. A record would otherwise stay
+// pending, or describe other objects than the live ones. A revert without revisions undoes the last operation.
+func (a *app) alignWithHelm(ctx context.Context, selected *target, options *restoreOptions) error {
+	request, operations := &options.request, selected.helmOperations
+	switch {
+	case request.Undelete:
+		return errors.New("undelete would recreate the records as they were during the uninstall; " +
+			"use \"revctl revert --helm-release\"")
+	case options.isRevert && request.LastReverted == 0 && len(operations) == 0:
+		return fmt.Errorf("%s: the history window has no install, upgrade, rollback or uninstall", selected)
+	case options.isRevert && request.LastReverted == 0:
+		request.LastReverted = operations[len(operations)-1].FirstRevision
+		request.Revision = request.LastReverted - 1
+	}
+	window, err := a.getWindow(ctx)
+	if err != nil {
+		return err
+	}
+	request.Prune = true
+	for _, operation := range operations {
+		if !operation.Overlaps(request.Revision+1, cmp.Or(request.LastReverted, window.Revision)) {
+			continue
+		}
+		lastRevision := cmp.Or(operation.LastRevision, window.Revision)
+		a.printNote("Undoing the %s of Helm revision %d, in revisions %d..%d.", operation.Verb, operation.Number,
+			operation.FirstRevision, lastRevision)
+		if operation.LastRevision == 0 {
+			a.printNote("That %s is still pending. Stop helm first, if it is running.", operation.Verb)
+		}
+		if request.Revision = min(request.Revision, operation.FirstRevision-1); options.isRevert {
+			request.LastReverted = max(request.LastReverted, lastRevision)
+		}
+	}
+	return nil
+}
+
+// checkHelmRecords fails if planned would write some of the records of release and not others, which --skip-conflicts
+// must not do either.
+func checkHelmRecords(release *kube.HelmRelease, planned *apply.Plan) error {
+	for _, step := range planned.Steps {
+		if release != nil && step.Action == kube.ActionConflict && release.GetRecordNumber(step.Ref) != 0 {
+			return fmt.Errorf("%s: %s\nIf Helm has changed the release again, revert that operation too, or use "+
+				"\"revctl restore --helm-release\"", step.Ref, strings.Join(step.Details, "; "))
+		}
+	}
+	return nil
+}
