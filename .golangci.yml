@@ -26,11 +26,11 @@ linters:
           deny:
             - {pkg: go.etcd.io/etcd/server, desc: no package of etcd's server is linked into the product}
         transformers:
-          files: ["!$test", "!**/test/**", "!**/internal/kube/scan/*.go"]
+          files: ["!$test", "!**/test/**", "!**/internal/kube/scan/*.go", "!**/rewind/{cmd,internal}/**"]
           deny:
             - {pkg: k8s.io/apiserver, desc: only revctl holds encryption keys through package scan}
         server:
-          files: ["!$test", "!**/test/**", "!**/cmd/{revbench,revctl}/**", "!**/internal/{bench,kube,revctl}/**"]
+          files: ["!$test", "!**/test/**", "!**/cmd/{revbench,revctl}/**", "!**/internal/{bench,kube,revctl}/**", "!**/rewind/{cmd,internal}/**"]
           deny:
             - {pkg: k8s.io, desc: Kubernetes libraries are linked only into revctl}
             - {pkg: github.com/voskar-cloud/revstore/internal/kube, desc: kube is linked only into revctl}

@@ -8,8 +8,10 @@ COPY client client
 COPY cmd cmd
 COPY deploy deploy
 COPY internal internal
+COPY rewind rewind
 # kubeadm's manifest runs the command "etcd".
 RUN CGO_ENABLED=0 go build -trimpath -o /output/ ./cmd/revstore ./cmd/revctl && ln -s revstore /output/etcd
+RUN CGO_ENABLED=0 go -C rewind build -trimpath -o /output/ ./cmd/rewind-apiserver
 
 # The user is root, as in etcd's image, because kubeadm's keys are readable only by root.
 FROM scratch

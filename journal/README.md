@@ -115,5 +115,6 @@ Each entry records a design decision: the problem, the options with their measur
 - [etcd-behaviour](etcd-behaviour.md): etcd's flags, gateway and monitoring, and hidden revisions.
 - [archive](archive.md): The archive: a base, and then events.
 - [fleet-tools](fleet-tools.md): Releases, `revctl doctor` and `revctl kubeadm`.
+- [kubectl-rewind](kubectl-rewind.md): Rewinding with namespaced RBAC, on a filtered view of the store.
 - [rewind-planner](rewind-planner.md): Planning rewinds by rules on a graph of incarnations.
 - [users-and-roles](users-and-roles.md): Users, roles, locks and elections.

@@ -99,7 +99,7 @@ func archivePrograms(directory string) ([]byte, error) {
 			return nil, err
 		}
 	}
-	for _, program := range []string{"revstore", "revctl"} {
+	for _, program := range []string{"revstore", "revctl", "rewind-apiserver"} {
 		content, err := os.ReadFile(filepath.Join(directory, program))
 		if err != nil {
 			return nil, err

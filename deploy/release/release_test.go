@@ -58,6 +58,7 @@ func TestReleaseHasWorkingArchivePackageAndImage(t *testing.T) {
 
 	runCommand(t, root, "tar", "--extract", "--strip-components=1", "--file", findFile(t, output+"/*.tar.gz"))
 	require.Contains(t, runCommand(t, root, "./revctl", "--version"), version)
+	require.Contains(t, runCommand(t, root, "./kubectl-rewind", "--help"), "kubectl rewind")
 
 	packagePath := findFile(t, output+"/*.deb")
 	require.Equal(t, version[1:], runCommand(t, root, "dpkg-deb", "--field", packagePath, "Version"))
@@ -93,6 +94,7 @@ func TestReleaseHasWorkingArchivePackageAndImage(t *testing.T) {
 	extraction.Stdin = mutate.Extract(image)
 	require.NoError(t, extraction.Run())
 	require.Contains(t, runCommand(t, imageDirectory, programDirectory+"/etcd", "--version"), version)
+	require.Contains(t, runCommand(t, imageDirectory, programDirectory+"/rewind-apiserver", "--help"), "--endpoints")
 }
 
 func TestGoInstallFromGitURL(t *testing.T) {

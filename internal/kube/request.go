@@ -38,7 +38,7 @@ type Request struct {
 	// SkipConflicts leaves a name to the live object that holds it.
 	SkipConflicts bool
 	// ThroughAPI plans writes that are sent to the API server, which encrypts them, and which gives each created object
-	// another UID and no status. Step.NewUID stands for that UID.
+	// another UID and no status. Step.NewUID stands for that UID. The history may omit volumes and owners.
 	ThroughAPI bool
 }
 

@@ -175,6 +175,15 @@ func FindResourceByPath(path string) *Resource {
 	return FindBuiltinResource(func(resource *Resource) bool { return resource.Path == path })
 }
 
+// FindGroupResource returns the name that the API gives the resource with the storage path. isKnown is false if that is
+// neither built in nor custom.
+func FindGroupResource(path string) (resource schema.GroupResource, isKnown bool) {
+	if builtin := FindResourceByPath(path); builtin != nil {
+		return schema.GroupResource{Group: builtin.Group, Resource: builtin.Plural}, true
+	}
+	return schema.ParseGroupResource(Ref{Path: path}.GetTypeName()), strings.Contains(path, ".")
+}
+
 // FindResourceByKind returns the built-in resource of kind, or nil.
 func FindResourceByKind(kind schema.GroupKind) *Resource {
 	return FindBuiltinResource(func(resource *Resource) bool { return resource.GroupKind == kind })

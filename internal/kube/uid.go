@@ -88,6 +88,16 @@ func (d *Document) ReplaceOwners(object *Object, replacements map[int]types.UID)
 	d.Metadata.SetField(fieldOwnerReferences, slices.DeleteFunc(values, func(value []byte) bool { return value == nil }))
 }
 
+// ListMissingOwners returns those of references that live lacks, without a second controller.
+func ListMissingOwners(references []metav1.OwnerReference, live *Entry) []metav1.OwnerReference {
+	return slices.DeleteFunc(slices.Clone(references), func(owner metav1.OwnerReference) bool {
+		isPresent := slices.ContainsFunc(live.ListOwners(), func(other metav1.OwnerReference) bool {
+			return other.UID == owner.UID
+		})
+		return isPresent || owner.Controller != nil && *owner.Controller && live.GetController() != nil
+	})
+}
+
 // AddOwners appends references to the owner references of the document.
 func (d *Document) AddOwners(references []metav1.OwnerReference) {
 	values := d.Metadata.GetField(fieldOwnerReferences)

@@ -89,6 +89,7 @@ func (a *app) adaptCommand(command *cobra.Command, example string) {
 	flags.Lookup("selector").Usage = "only the objects that match the label `SELECTOR` before or after their change"
 	flags.VisitAll(func(flag *pflag.Flag) { flag.Hidden = !slices.Contains(pluginFlagNames, flag.Name) })
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
+		a.commandName = command.Name()
 		flags.Visit(func(flag *pflag.Flag) {
 			if flag.Hidden {
 				err = fmt.Errorf("--%s needs access to the store, so only revctl has it", flag.Name)
@@ -117,7 +118,7 @@ func (a *app) connectGateway(ctx context.Context) error {
 func (a *app) checkGatewayTarget(ctx context.Context, selected *target) error {
 	if ref := selected.ref; ref.Path != "" && ref.Namespace == "" {
 		return fmt.Errorf("%s is cluster-scoped, and %s covers one namespace; an administrator can run: "+
-			"revctl history, restore or undelete %s", ref.GetTypeName(), pluginName, selected)
+			"revctl %s %s", ref.GetTypeName(), pluginName, a.commandName, selected)
 	}
 	note, err := a.gateway.CheckAccess(ctx, selected.ref)
 	if note != "" {

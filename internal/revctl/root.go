@@ -48,9 +48,9 @@ type app struct {
 	// backup is nil without --from-backup.
 	backup *backupServer
 
-	// gateway and namespace are set only in the kubectl plugin.
-	gateway   Gateway
-	namespace string
+	// These are set only in the kubectl plugin.
+	gateway                Gateway
+	commandName, namespace string
 }
 
 // Run executes the command line in arguments, which excludes the program name, and returns the exit code.

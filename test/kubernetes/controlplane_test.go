@@ -100,7 +100,7 @@ func (p *controlPlane) writeFile(t *testing.T, name, content string) string {
 }
 
 func (p *controlPlane) startProcess(t *testing.T, program string, arguments ...string) (logPath string) {
-	logPath = filepath.Join(t.TempDir(), program+".log")
+	logPath = filepath.Join(t.TempDir(), filepath.Base(program)+".log")
 	process, err := localcluster.StartProcess(localcluster.ProcessConfig{
 		Binary: program, Arguments: arguments, Environment: p.environment, LogPath: logPath,
 	})

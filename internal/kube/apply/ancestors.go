@@ -107,6 +107,8 @@ func (f cascadeFinder) hasPendingParents(ctx context.Context, ref kube.Ref, owne
 		}
 		if live := f.GetLive(ctx, key); live.IsTerminating() && live.Object.Metadata.GetUID() == owner.UID {
 			return slices.Contains(live.Object.Metadata.GetFinalizers(), metav1.FinalizerOrphanDependents)
+		} else if live == nil && f.request.ThroughAPI {
+			return true // The user may be unable to read it.
 		}
 		return f.FindOwnerUID(ctx, key, owner.UID) != "" && !f.isDeletionPending(ctx, key)
 	}

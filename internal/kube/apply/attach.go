@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
@@ -59,7 +57,7 @@ func (p *Plan) prepareAttachments(
 				return nil, err
 			}
 		}
-		missing := listMissingOwners(planned, live)
+		missing := kube.ListMissingOwners(planned.Metadata.GetOwnerReferences(), live)
 		if len(missing) == 0 {
 			continue
 		}
@@ -79,17 +77,4 @@ func (p *Plan) prepareAttachments(
 		})
 	}
 	return writes, nil
-}
-
-// listMissingOwners returns the references of planned that live lacks, without a second controller.
-func listMissingOwners(planned *kube.Object, live *kube.Entry) []metav1.OwnerReference {
-	return slices.DeleteFunc(
-		slices.Clone(planned.Metadata.GetOwnerReferences()),
-		func(owner metav1.OwnerReference) bool {
-			isPresent := slices.ContainsFunc(live.ListOwners(), func(other metav1.OwnerReference) bool {
-				return other.UID == owner.UID
-			})
-			return isPresent || owner.Controller != nil && *owner.Controller && live.GetController() != nil
-		},
-	)
 }

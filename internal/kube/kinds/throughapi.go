@@ -1,6 +1,7 @@
 package kinds
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -44,9 +45,14 @@ func hasJobStarted(version *kube.Entry) bool {
 // AppendRevctlCommand completes the reason why the API server cannot write step with the command that writes it to the
 // store.
 func AppendRevctlCommand(reason string, step *plan.Step) string {
-	command := fmt.Sprintf("restore %s -n %s --revision %d", step.Ref, step.Ref.Namespace, step.ReadRevision)
+	step = cmp.Or(step.CascadeOwner, step)
+	target := step.Ref.String()
+	if step.Ref.Namespace != "" {
+		target += " -n " + step.Ref.Namespace
+	}
+	command := fmt.Sprintf("restore %s --revision %d", target, step.ReadRevision)
 	if step.Rule == plan.RuleUndelete {
-		command = fmt.Sprintf("undelete %s -n %s", step.Ref, step.Ref.Namespace)
+		command = "undelete " + target
 	} else if step.Action == kube.ActionDelete {
 		command += " --prune"
 	}

@@ -159,7 +159,7 @@ func (*Evaluation) checkTaints(_ context.Context, step *plan.Step) {
 // with the reclaim policy Delete can only be restored after its claim.
 func (e *Evaluation) checkVolume(ctx context.Context, step *plan.Step) {
 	claim := kube.ConvertEntry[corev1.PersistentVolumeClaim](step.Source)
-	if claim.Spec.VolumeName == "" {
+	if claim.Spec.VolumeName == "" || e.request.ThroughAPI {
 		return
 	}
 	volumeRef := kube.Ref{Prefix: step.Ref.Prefix, Path: kube.PathVolumes, Name: claim.Spec.VolumeName}

@@ -11,7 +11,6 @@ import (
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apiserver/pkg/server/options/encryptionconfig"
 	storagevalue "k8s.io/apiserver/pkg/storage/value"
 	"k8s.io/klog/v2"
@@ -54,11 +53,7 @@ func (s *Store) FindTransformer(key string) storagevalue.Transformer {
 	if s.Transformers == nil || path == "" || path == kube.PathRanges {
 		return nil
 	}
-	groupResource := schema.ParseGroupResource(kube.Ref{Path: path}.GetTypeName())
-	builtin := kube.FindResourceByPath(path)
-	if builtin != nil {
-		groupResource = schema.GroupResource{Group: builtin.Group, Resource: builtin.Plural}
-	}
+	groupResource, _ := kube.FindGroupResource(path)
 	return s.Transformers.TransformerForResource(groupResource)
 }
 

@@ -43,7 +43,14 @@ func GetRepositoryRoot() string {
 // BuildProgram builds cmd/<name> once per test process and returns the path of the executable.
 func BuildProgram(t testing.TB, name string) string {
 	t.Helper()
-	build, _ := builds.LoadOrStore(name, sync.OnceValues(func() (string, error) { return buildProgram(name) }))
+	return BuildModuleProgram(t, ".", name)
+}
+
+// BuildModuleProgram is BuildProgram for the module in moduleDirectory, which is relative to the repository's root.
+func BuildModuleProgram(t testing.TB, moduleDirectory, name string) string {
+	t.Helper()
+	buildOnce := sync.OnceValues(func() (string, error) { return buildProgram(moduleDirectory, name) })
+	build, _ := builds.LoadOrStore(name, buildOnce)
 	path, err := build.(func() (string, error))()
 	require.NoError(t, err)
 	return path
@@ -70,7 +77,7 @@ var getOutputDirectory = sync.OnceValues(func() (string, error) {
 	return directory, nil
 })
 
-func buildProgram(name string) (string, error) {
+func buildProgram(moduleDirectory, name string) (string, error) {
 	root := GetRepositoryRoot()
 	outputDirectory, err := getOutputDirectory()
 	if err != nil {
@@ -78,7 +85,7 @@ func buildProgram(name string) (string, error) {
 	}
 	path := filepath.Join(outputDirectory, name)
 	command := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/"+name)
-	command.Dir = root
+	command.Dir = filepath.Join(root, moduleDirectory)
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build %s: %w\n%s", name, err, output)
 	}

@@ -1,0 +1,40 @@
+# Rewinding with namespaced RBAC
+
+## Problem
+
+Every rewind needed the store's client certificate, which reads and writes everything. A team has only a kubeconfig. The
+planner reads far beyond its target (owners, volumes, all Services, quotas), and its messages name what it has read, as in
+"cluster IP now belongs to service/x in namespace y".
+
+## Options
+
+| Option | Result |
+|---|---|
+| Plan on the server with full access, and redact the plan | Rejected unbuilt. Each message, each count and each new rule could leak, and a conflict itself is an oracle |
+| A typed API of versions, and a second set of commands | Rejected unbuilt. It copies the listing, the diff and the planner's reads |
+| Download the namespace's history, and plan in memory | Rejected unbuilt. One round trip, but `history` of one object would load every Pod update, and an archive has no bound |
+| Serve the store's own read requests on a filtered view, and run revctl's commands on it in the plugin | Chosen. A plan, count or error cannot contain what the plugin never received, so one package holds all authorization |
+
+The cost is one HTTP request for each of the planner's reads, and that a hidden object appears to be absent. That matters in
+two places, for which the server reads the full graph and returns one reason for each write: a hidden dependent would be lost,
+and a hidden owner would lose its reference. Stubs for hidden objects would have revealed the names of Secrets.
+
+## Authorization
+
+- Visibility is a function of the key and the revision. A revision outside the lifetimes of the live Namespace's UID needs
+  every permission cluster-wide: with only the history permission cluster-wide, a RoleBinding in the new Namespace would have
+  opened the old one. A lower bound is not enough either, because another tenant can lie between a Namespace and its undelete.
+- A request is pinned to the revision at which it read the Namespace.
+- The store's page tokens, `count` and `more` all describe hidden keys, so the view derives its own from what it returns.
+- `get` without `list` must not enumerate names, so a range needs `list`.
+- A query is a POST. With GET, the common role that may get everything would have had history without a decision.
+- The library caches decisions for 10 s. One second still covers most requests of a command.
+
+## Wrong guesses
+
+- That `?dryRun=All` makes any request a dry run. The API server ignores the parameters of a DELETE that has a body, so the
+  check of a plan deleted the pruned objects before the confirmation. The end-to-end test found it by the count of changes.
+- That the planner's rule for claims suffices. It saw no volume, so it would have skipped a replica's claim and recreated the
+  StatefulSet with an empty one. The refusal of bound claims now precedes that rule.
+- That a reduced Namespace object is harmless at any revision. It showed when an earlier one had existed.
+- That owners can be created first, with the UIDs in hand. An operator would generate a new password before the old Secret returned.

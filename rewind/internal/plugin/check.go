@@ -1,0 +1,134 @@
+package plugin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
+	"github.com/voskar-cloud/revstore/internal/kube/kinds"
+	"github.com/voskar-cloud/revstore/internal/kube/plan"
+	"github.com/voskar-cloud/revstore/rewind/internal/protocol"
+)
+
+const concurrentDryRuns = 16
+
+// CheckPlan implements revctl.Gateway.
+func (g *Gateway) CheckPlan(ctx context.Context, planned *apply.Plan) error {
+	for _, findRefusals := range []func(context.Context, *apply.Plan) (map[*plan.Step]string, error){
+		g.findHiddenDependencies, g.findRejections,
+	} {
+		refusals, err := findRefusals(ctx, planned)
+		if err == nil {
+			err = planned.RefuseSteps(ctx, refusals)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *Gateway) findHiddenDependencies(ctx context.Context, planned *apply.Plan) (map[*plan.Step]string, error) {
+	var request protocol.DependencyRequest
+	refusals := map[*plan.Step]string{}
+	for _, step := range planned.Steps {
+		write := protocol.PlannedWrite{Key: step.Key, Revision: step.ReadRevision, Action: step.Action}
+		switch {
+		case step.Ref.Namespace == "" && step.Action.IsWrite():
+			refusals[step] = kinds.AppendRevctlCommand("it is cluster-scoped", step)
+			continue
+		case step.Action == kube.ActionDelete:
+			write.Revision = step.Live.ModRevision
+		case step.Action == kube.ActionCreate:
+		case step.Action == kube.ActionSkip && step.IsAbsent() && len(step.Source.ListOwners()) > 0:
+			write.Action = kube.ActionCreate // Its owner may be hidden instead of absent.
+		case step.Action != kube.ActionUpdate || step.Ref.Path != kube.PathStatefulSets ||
+			!slices.Contains(step.Fields, "spec.replicas"):
+			continue
+		}
+		request.Writes = append(request.Writes, write)
+	}
+	if len(request.Writes) == 0 {
+		return refusals, nil
+	}
+	var response protocol.DependencyResponse
+	err := g.sendQuery(ctx, protocol.MethodCheckDependencies, &request, &response)
+	for _, step := range planned.Steps {
+		if reason := response.Refusals[step.Key]; reason != "" {
+			refusals[step] = kinds.AppendRevctlCommand(reason, step)
+		}
+	}
+	return refusals, err
+}
+
+// findRejections sends each write as a dry run, which passes authorization, admission and validation.
+func (g *Gateway) findRejections(ctx context.Context, planned *apply.Plan) (map[*plan.Step]string, error) {
+	steps, uids := planned.ListSteps(kube.Action.IsWrite), uidTable{}
+	results := make([]error, len(steps))
+	var group errgroup.Group
+	group.SetLimit(concurrentDryRuns)
+	// In the order of writing, to find the objects that get their owner references in an update.
+	laterUIDs := newUIDTable(steps)
+	for index, step := range steps {
+		delete(laterUIDs, step.NewUID)
+		var laterOwners []metav1.OwnerReference
+		if step.Action == kube.ActionCreate {
+			_, laterOwners, _ = buildCreate(step, laterUIDs) // sendDryRuns returns the same error.
+		}
+		group.Go(func() error {
+			results[index] = g.sendDryRuns(ctx, step, uids, len(laterOwners) > 0)
+			return nil
+		})
+	}
+	_ = group.Wait() // The errors are in results.
+	refusals := map[*plan.Step]string{}
+	for index, err := range results {
+		statusErr, isStatus := errors.AsType[*apierrors.StatusError](err)
+		switch {
+		case err == nil || lacksPlannedObject(err, steps[:index]):
+		case isStatus && statusErr.ErrStatus.Code < http.StatusInternalServerError && !apierrors.IsTooManyRequests(err):
+			refusals[steps[index]] = "the API server refuses it: " + err.Error()
+		default:
+			return nil, fmt.Errorf("%s: %w", steps[index].Ref, err)
+		}
+	}
+	return refusals, nil
+}
+
+func (g *Gateway) sendDryRuns(ctx context.Context, step *plan.Step, uids uidTable, needsAttachment bool) error {
+	if step.Action != kube.ActionCreate {
+		_, _, err := g.changeObject(ctx, step, true, func(live *kube.Entry) (apiRequest, error) {
+			return buildChange(step, live, uids)
+		})
+		return err
+	}
+	write, _, err := buildCreate(step, uids)
+	if err == nil {
+		_, err = g.sendRequest(ctx, write, true)
+	}
+	if write.method = http.MethodPut; err == nil && needsAttachment {
+		// The object is absent, so any other result shows that the user may update it.
+		if _, err = g.sendRequest(ctx, write, true); !apierrors.IsForbidden(err) {
+			return nil
+		}
+	}
+	return err
+}
+
+// lacksPlannedObject reports whether a dry run was authorized, and failed for lack of an object that one of earlierSteps
+// creates, such as the Role of a RoleBinding or the ServiceAccount of a Pod.
+func lacksPlannedObject(err error, earlierSteps []*plan.Step) bool {
+	return slices.ContainsFunc(earlierSteps, func(step *plan.Step) bool {
+		return step.Action == kube.ActionCreate && (step.Ref.Path == "roles" || step.Ref.Path == kube.PathServiceAccounts) &&
+			strings.HasSuffix(err.Error(), fmt.Sprintf("%q not found", step.Ref.Name))
+	})
+}

@@ -1,0 +1,223 @@
+package plugin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
+	"github.com/voskar-cloud/revstore/internal/kube/kinds"
+	"github.com/voskar-cloud/revstore/internal/kube/plan"
+	"github.com/voskar-cloud/revstore/internal/kube/scan"
+)
+
+// maxAttempts bounds the repetitions of a write whose object gets concurrent status updates.
+const maxAttempts = 30
+
+func newUIDTable(steps []*plan.Step) uidTable {
+	uids := uidTable{}
+	for _, step := range steps {
+		if step.Action == kube.ActionCreate {
+			uids[step.NewUID] = ""
+		}
+	}
+	return uids
+}
+
+// attachment is an object that was created before its owners. Data precedes its owner, whose controller would otherwise
+// replace it, and the garbage collector would delete it for a reference to an absent owner.
+type attachment struct {
+	step   *plan.Step
+	owners []metav1.OwnerReference
+}
+
+// planWriter is the state of ApplyPlan.
+type planWriter struct {
+	*Gateway
+	uids           uidTable
+	attachments    []attachment
+	progress       apply.Progress
+	reportProgress func(apply.Progress)
+}
+
+// ApplyPlan implements revctl.Gateway.
+func (g *Gateway) ApplyPlan(ctx context.Context, planned *apply.Plan, reportProgress func(apply.Progress)) error {
+	steps := planned.ListSteps(kube.Action.IsWrite)
+	writer := &planWriter{Gateway: g, uids: newUIDTable(steps), reportProgress: reportProgress}
+	writer.progress.TotalCount = len(steps)
+	delayIndex := slices.IndexFunc(steps, func(step *plan.Step) bool { return step.IsDelayed })
+	for index, step := range steps {
+		if index == delayIndex {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-time.After(kinds.InformerDelay):
+			}
+		}
+		if err := writer.writeStep(ctx, step); err != nil {
+			return fmt.Errorf("%s %s: %w", step.Action, step.Ref, err)
+		}
+		if err := writer.attachDependents(ctx); err != nil {
+			return err
+		}
+	}
+	return g.readWrittenVersions(ctx, steps)
+}
+
+func (w *planWriter) recordRevision(revision int64, isAttachment bool) {
+	if w.progress.IsAttachment = isAttachment; !isAttachment {
+		w.progress.WrittenCount++
+	}
+	w.progress.Response = &historypb.RestoreResponse{Revision: revision}
+	w.reportProgress(w.progress)
+}
+
+func (w *planWriter) writeStep(ctx context.Context, step *plan.Step) (err error) {
+	if step.Action == kube.ActionCreate {
+		step.WrittenRevision, err = w.createObject(ctx, step)
+	} else {
+		step.WrittenRevision, step.IsDropped, err = w.changeObject(ctx, step, false,
+			func(live *kube.Entry) (apiRequest, error) { return buildChange(step, live, w.uids) })
+	}
+	switch {
+	case err != nil || step.IsDropped:
+	case step.WrittenRevision == 0:
+		_, _ = fmt.Fprintf(w.Warnings, "Warning: the API server accepted the update of %q, but changed nothing.\n", step.Ref)
+	default:
+		w.recordRevision(step.WrittenRevision, false)
+	}
+	return err
+}
+
+func (w *planWriter) createObject(ctx context.Context, step *plan.Step) (revision int64, err error) {
+	write, laterOwners, err := buildCreate(step, w.uids)
+	if err != nil {
+		return 0, err
+	}
+	created, err := w.sendRequest(ctx, write, false)
+	if err != nil {
+		return 0, err
+	}
+	if w.uids[step.NewUID] = created.UID; len(laterOwners) > 0 {
+		w.attachments = append(w.attachments, attachment{step, laterOwners})
+	}
+	return strconv.ParseInt(created.ResourceVersion, 10, 64)
+}
+
+// attachDependents adds the references of the attachments whose owners have all been created.
+func (w *planWriter) attachDependents(ctx context.Context) error {
+	isPending := func(owner metav1.OwnerReference) bool { return w.uids[owner.UID] == "" }
+	var remaining []attachment
+	for _, dependent := range w.attachments {
+		if slices.ContainsFunc(dependent.owners, isPending) {
+			remaining = append(remaining, dependent)
+			continue
+		}
+		revision, _, err := w.changeObject(ctx, dependent.step, false, func(live *kube.Entry) (apiRequest, error) {
+			return buildAttachment(dependent.step.Ref, live, dependent.owners, w.uids)
+		})
+		if err != nil {
+			return fmt.Errorf("add the owner references of %s: %w", dependent.step.Ref, err)
+		} else if revision != 0 {
+			w.recordRevision(revision, true)
+		}
+	}
+	w.attachments = remaining
+	return nil
+}
+
+// changeObject sends the result of buildRequest for the live object of step, and repeats that if only a controller has
+// updated the object in between. revision is zero if nothing was written. isAbsent is true if the object is gone, and
+// step does not need it.
+func (g *Gateway) changeObject(
+	ctx context.Context,
+	step *plan.Step,
+	isDryRun bool,
+	buildRequest func(live *kube.Entry) (apiRequest, error),
+) (revision int64, isAbsent bool, err error) {
+	live := step.Live
+	for attempt := 1; ; attempt++ {
+		if attempt > 1 || live == nil {
+			if live, err = g.readLiveVersion(ctx, step); live == nil {
+				return 0, err == nil, err
+			}
+		}
+		write, err := buildRequest(live)
+		if err != nil {
+			return 0, false, err
+		}
+		written, err := g.sendRequest(ctx, write, isDryRun)
+		switch {
+		case (apierrors.IsConflict(err) || apierrors.IsNotFound(err)) && attempt < maxAttempts:
+			continue
+		case err != nil || isDryRun:
+			return 0, false, err
+		case step.Action == kube.ActionDelete:
+			revision, err = g.findNextRevision(ctx, live)
+		case written.ResourceVersion != strconv.FormatInt(live.ModRevision, 10):
+			revision, err = strconv.ParseInt(written.ResourceVersion, 10, 64)
+		}
+		return revision, false, err
+	}
+}
+
+// readLiveVersion fails with client.ErrConflict unless the object is the one that the user has confirmed the plan for.
+// It returns nil without an error if the object is gone, and step does not need it.
+func (g *Gateway) readLiveVersion(ctx context.Context, step *plan.Step) (*kube.Entry, error) {
+	found, err := g.store.ReadKeys(ctx, clientv3.OpGet(step.Key))
+	if err != nil {
+		return nil, err
+	}
+	live, createRevision := g.store.NewEntry(ctx, found[0]), step.WrittenRevision
+	if step.Live != nil {
+		createRevision = step.Live.CreateRevision
+	}
+	isGone := live.GetObject() == nil || live.IsTerminating() || live.CreateRevision != createRevision
+	ignoresUpdates := step.Action == kube.ActionCreate || step.Adopters != nil || step.SelectorService != nil
+	switch {
+	case isGone && (step.IsOptional || step.Action != kube.ActionUpdate):
+		return nil, nil
+	case isGone || !ignoresUpdates && !kinds.IsUnchangedSince(step, live, step.Live):
+		return nil, fmt.Errorf("%w: it was modified after the plan was made", client.ErrConflict)
+	}
+	return live, nil
+}
+
+// findNextRevision returns the revision of the write that replaced version. The response to a deletion lacks it.
+func (g *Gateway) findNextRevision(ctx context.Context, version *kube.Entry) (revision int64, err error) {
+	options := client.ListOptions{MinRevision: version.ModRevision + 1}
+	for later, err := range g.store.Client.ListVersions(ctx, client.SelectKey(string(version.Key)), options) {
+		if err != nil {
+			return 0, err
+		}
+		revision = later.GetRevision()
+	}
+	return revision, nil
+}
+
+// readWrittenVersions replaces the source of each step with what the API server has stored, so that apply.Plan.Verify
+// reports only later changes.
+func (g *Gateway) readWrittenVersions(ctx context.Context, steps []*plan.Step) error {
+	steps = slices.DeleteFunc(steps, func(step *plan.Step) bool { return step.WrittenRevision == 0 || step.Source == nil })
+	positions := make([]scan.Position, len(steps))
+	for index, step := range steps {
+		positions[index] = scan.Position{Key: step.Key, Revision: step.WrittenRevision}
+	}
+	return g.store.ReadPositions(ctx, positions,
+		func(ctx context.Context, index int, keyValue *mvccpb.KeyValue, err error) error {
+			if keyValue != nil {
+				steps[index].Source = g.store.NewEntry(ctx, keyValue)
+			}
+			return err
+		})
+}

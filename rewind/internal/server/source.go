@@ -1,0 +1,74 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/pflag"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"k8s.io/klog/v2"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/scan"
+	"github.com/voskar-cloud/revstore/rewind/internal/view"
+)
+
+const (
+	storeRequestTimeout = 15 * time.Second
+	// pingInterval is gRPC's minimum. Pings take a member that was cut off out of the rotation.
+	pingInterval = 10 * time.Second
+)
+
+// sourceOptions have the names of revctl's flags.
+type sourceOptions struct {
+	endpoints                        []string
+	tls                              transport.TLSInfo
+	kubePrefix, encryptionConfigPath string
+}
+
+func (o *sourceOptions) registerFlags(flags *pflag.FlagSet) {
+	flags.StringSliceVar(&o.endpoints, "endpoints", nil, "client addresses of the members, separated by commas")
+	flags.StringVar(&o.tls.TrustedCAFile, "cacert", "", "file of the certificate authority that verifies the members")
+	flags.StringVar(&o.tls.CertFile, "cert", "", "file of the client certificate for the members")
+	flags.StringVar(&o.tls.KeyFile, "key", "", "file of that certificate's key")
+	flags.StringVar(&o.kubePrefix, "etcd-prefix", kube.DefaultPrefix, "the --etcd-prefix of kube-apiserver")
+	flags.StringVar(&o.encryptionConfigPath, "encryption-config", "",
+		"the `FILE` in --encryption-provider-config of kube-apiserver")
+}
+
+// openSource returns a source without an Authorizer. It does not wait for the store, so that API discovery, on which
+// the deletion of every Namespace depends, does not depend on it.
+func (o *sourceOptions) openSource(ctx context.Context) (source *view.Source, closeSource func(), err error) {
+	if len(o.endpoints) == 0 {
+		return nil, nil, errors.New("--endpoints is empty, expected at least one URL of a member")
+	}
+	config := clientv3.Config{
+		Endpoints: o.endpoints, Logger: zap.NewNop(), DialKeepAliveTime: pingInterval, DialKeepAliveTimeout: pingInterval,
+	}
+	if !o.tls.Empty() || o.tls.TrustedCAFile != "" {
+		if config.TLS, err = o.tls.ClientConfig(); err != nil {
+			return nil, nil, fmt.Errorf("load --cacert, --cert and --key: %w", err)
+		}
+	}
+	live, err := client.New(config)
+	if err != nil {
+		return nil, nil, err
+	}
+	live.RequestTimeout = storeRequestTimeout
+	source, closeSource = &view.Source{Client: live}, func() { _ = live.Close() } // Every request has ended.
+	source.Store = scan.NewStore(source.Client, o.kubePrefix)
+	if o.encryptionConfigPath != "" {
+		err = source.Store.LoadEncryptionConfig(ctx, o.encryptionConfigPath)
+		klog.ClearLogger() // LoadEncryptionConfig discards the log, which only suits a command.
+		if err != nil {
+			closeSource()
+			return nil, nil, fmt.Errorf("--encryption-config %s: %w", o.encryptionConfigPath, err)
+		}
+	}
+	return source, closeSource, nil
+}

@@ -1,0 +1,158 @@
+package view
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/graph"
+	"github.com/voskar-cloud/revstore/internal/kube/kinds"
+	"github.com/voskar-cloud/revstore/rewind/internal/protocol"
+)
+
+const reasonHiddenData = "it has or had data or other dependents that you cannot read"
+
+// CheckDependencies finds the writes that the planner would decide wrongly, because a related object appears to be
+// absent. Beyond the view, it reveals only whether a visible object has such a dependent.
+func (v *View) CheckDependencies(
+	ctx context.Context,
+	request *protocol.DependencyRequest,
+) (*protocol.DependencyResponse, error) {
+	if len(request.Writes) > historypb.MaxRestoreKeys {
+		return nil, fmt.Errorf("%w: the plan has %d writes, expected at most %d", ErrInvalidRequest, len(request.Writes),
+			historypb.MaxRestoreKeys)
+	}
+	writes := slices.DeleteFunc(slices.Clone(request.Writes), func(write protocol.PlannedWrite) bool {
+		ref := kube.ParseKey(v.Store.Prefix, write.Key)
+		return write.Revision < 1 || write.Revision > v.revision || ref.HasContent() || !v.isVisible(ctx, ref, write.Revision)
+	})
+	response := &protocol.DependencyResponse{Refusals: map[string]string{}}
+	if len(writes) == 0 {
+		return response, v.authorizationErr
+	}
+	whole, err := v.readGraph(ctx, writes)
+	if err != nil {
+		return nil, err
+	}
+	search := dependencySearch{View: v}
+	for _, object := range whole.Incarnations {
+		if version := object.GetLastVersion(); version.IsKubernetes() && version.Object == nil && v.isHidden(ctx, object) {
+			search.undecodableRemovalRevision = max(search.undecodableRemovalRevision, object.Removal.Revision)
+		}
+	}
+	for _, write := range writes {
+		if object := whole.FindAt(write.Key, write.Revision); object != nil {
+			if reason := search.findRefusal(ctx, whole, object, write); reason != "" {
+				response.Refusals[write.Key] = reason
+			}
+		}
+	}
+	return response, cmp.Or(v.authorizationErr, search.err)
+}
+
+// readGraph reads, with all permissions, what the namespace has lost since the revisions of writes, and what it has.
+func (v *View) readGraph(ctx context.Context, writes []protocol.PlannedWrite) (*graph.Graph, error) {
+	request := kube.Request{Selection: kube.SelectNamespace(v.Store.Prefix, v.namespace), Undelete: true}
+	request.Revision = v.revision
+	readsLiveObjects, adapters := false, kinds.NewAdapters()
+	for _, write := range writes {
+		if write.Action != kube.ActionDelete {
+			request.Revision = min(request.Revision, write.Revision)
+		}
+		readsLiveObjects = readsLiveObjects || write.Action != kube.ActionCreate
+	}
+	deletions, err := v.Store.ReadGraph(ctx, request, adapters)
+	if err != nil || !readsLiveObjects {
+		return deletions, err
+	}
+	history := deletions.History
+	objects, err := v.Store.ListObjects(ctx, request.Selection, history.Revision)
+	for _, live := range objects {
+		ref := v.Store.IdentifyKey(string(live.Key), live.Object)
+		history.Versions = append(history.Versions, graph.Version{Ref: ref, Entry: live})
+	}
+	return graph.BuildGraph(history, adapters.ListImplicitParents), err
+}
+
+// isHidden reports whether a plan needs object, and no list in the view has it.
+func (v *View) isHidden(ctx context.Context, object *graph.Incarnation) bool {
+	return object.Ref.Namespace == v.namespace && kube.FindEntryExclusion(object.Ref, object.GetLastVersion()) == "" &&
+		!v.isListable(ctx, object.Ref.Path, min(object.GetEndRevision(), v.revision))
+}
+
+type dependencySearch struct {
+	*View
+	// undecodableRemovalRevision is the last removal of a hidden object whose owners cannot be read.
+	undecodableRemovalRevision int64
+	// customResources is nil until an owner is not built in. err is the failure of that read.
+	customResources []*kube.Resource
+	err             error
+}
+
+// findRefusal returns "" if the view has all that write depends on.
+func (s *dependencySearch) findRefusal(
+	ctx context.Context,
+	whole *graph.Graph,
+	object *graph.Incarnation,
+	write protocol.PlannedWrite,
+) string {
+	last := object.GetLast()
+	if write.Action == kube.ActionCreate {
+		source := cmp.Or(object.GetVersionAt(write.Revision), object.Versions[0])
+		if owner := s.findHiddenOwner(ctx, object.Ref, source); owner != "" {
+			return "you cannot read its owner " + owner
+		}
+		if last.IsRemoved() && s.undecodableRemovalRevision > last.BaseRevision {
+			return "it may have had data that neither you nor rewind-apiserver can read"
+		}
+	}
+	isVisited := map[*graph.Incarnation]bool{}
+	for pending := []*graph.Incarnation{last}; len(pending) > 0; pending = pending[1:] {
+		for _, child := range pending[0].Children {
+			if isVisited[child.Incarnation] || !isAffected(whole, child, write) {
+				continue
+			} else if s.isHidden(ctx, child.Incarnation) {
+				return reasonHiddenData
+			}
+			// The data of a Pod that a controller rebuilds is not restored.
+			if child.Ref.Path != kube.PathPods || child.GetLastVersion().GetController() == nil {
+				isVisited[child.Incarnation], pending = true, append(pending, child.Incarnation)
+			}
+		}
+	}
+	return ""
+}
+
+// isAffected reports whether write would recreate, adopt or delete child, a descendant of its object.
+func isAffected(whole *graph.Graph, child graph.Link, write protocol.PlannedWrite) bool {
+	switch {
+	case child.Relation == graph.Consumer:
+		// A StatefulSet replaces an absent claim with an empty one.
+		return whole.FindLive(child.Key) == nil &&
+			(write.Action == kube.ActionCreate || write.Action == kube.ActionUpdate && !child.IsRemovedAt(write.Revision))
+	case child.IsRemoved():
+		return write.Action == kube.ActionCreate && child.IsCascaded && child.Next == nil
+	default:
+		return write.Action != kube.ActionUpdate
+	}
+}
+
+// findHiddenOwner returns an owner that the visible version names, and whose type the user may not read, or "".
+func (s *dependencySearch) findHiddenOwner(ctx context.Context, ref kube.Ref, version *kube.Entry) string {
+	for _, reference := range version.ListOwners() {
+		if ref.FindOwnerKey(reference, nil) == "" && s.customResources == nil && s.err == nil {
+			s.customResources, s.err = s.Store.ListCustomResources(ctx,
+				kube.Ref{Prefix: s.Store.Prefix, Path: kube.PathCRDs}.GetKey())
+		}
+		// Without a CRD, the owner is absent for everyone.
+		key := ref.FindOwnerKey(reference, s.customResources)
+		if key != "" && !s.isVisible(ctx, kube.ParseKey(s.Store.Prefix, key), s.revision) {
+			return strings.ToLower(reference.Kind) + "/" + reference.Name
+		}
+	}
+	return ""
+}
