@@ -62,3 +62,13 @@ Each of these fails with the named change, which was then reverted.
 ## Incarnation numbers
 
 The expected failure `TestRollbackWithinChangeTimeToleranceLosesNoWrite` also accepts a stale answer as the sign of the lost write: the added syncs changed which check fails first. The log's tests omit the two [incarnation files](incarnations.md) when they count its files.
+
+## Withdrawn revisions
+
+A jump now [withdraws the revisions](bugs/superseded-entries-commit-after-loss.md) that are not known to be committed.
+
+- `TestRescueHoldsLastAcknowledgedWrite` required the last write's own revision. It now requires its value and creation
+  revision, and either its own revision, or the jump's together with the compacted error for its own.
+- `TestResolveTimeRefusesTimesOfLostWrites` applies a commit notice after each write. Its assertions are the same.
+- The simulation refused any second content of a revision in a member's storage. Between an attestation and its jump, it
+  now refuses that only in a read, a watch, a response or a key's revision.

@@ -168,6 +168,7 @@ func (o *applyOutcome) addEntry(entry *raftpb.Entry, preparations []*preparation
 	if o.state.IsJumpPending && len(entry.GetData()) > 0 {
 		batch.FollowsLoss, o.state.IsJumpPending, o.hasCommands = true, false, true
 	}
+	batch.IsProvisional = o.state.isProvisional()
 	for index := range records {
 		current := &records[index]
 		if index > 0 && current.ProposerID != records[index-1].ProposerID {
@@ -175,6 +176,11 @@ func (o *applyOutcome) addEntry(entry *raftpb.Entry, preparations []*preparation
 			batch.Commands, batch.FollowsLoss = batch.Commands[len(batch.Commands):], false
 		}
 		batch.IsLocal = current.ProposerID == localProposerID
+		if batch.IsLocal && batch.IsProvisional {
+			// The response would name a revision that the jump withdraws.
+			batch.IsLocal = false
+			o.results = append(o.results, proposal.Result{Sequence: current.Sequence, Err: ErrUnknownOutcome})
+		}
 		if current.Kind == logentry.KindChange {
 			if err := o.addChange(current, batch.IsLocal); err != nil {
 				return err

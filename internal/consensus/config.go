@@ -102,6 +102,9 @@ type Batch struct {
 	Commands [][]byte
 	// FollowsLoss marks the first batch with a time after committed entries may have been lost.
 	FollowsLoss bool
+	// IsProvisional reports that a later batch has FollowsLoss, so that clients may have seen a lost entry at this index.
+	// It can differ between members, and decides only whether the effect of this batch may be shown yet.
+	IsProvisional bool
 	// IsLocal reports whether this process proposed the commands and waits for their results.
 	IsLocal bool
 	// Prepared is nil, or the result of StateMachine.PrepareCommands for the whole entry.
@@ -126,5 +129,6 @@ type StateMachine interface {
 	// state. It can be concurrent with every method but InstallSnapshot.
 	FetchSnapshot(ctx context.Context, source, minIndex uint64) (state []byte, err error)
 	// InstallSnapshot durably replaces the state with the staged checkpoint. Only PrepareCommands is concurrent with it.
-	InstallSnapshot() error
+	// isProvisional is that field of the checkpoint's last Batch.
+	InstallSnapshot(isProvisional bool) error
 }

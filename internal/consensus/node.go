@@ -297,7 +297,7 @@ func (n *Node) setApplied(state State, isMembershipChanged bool) {
 	n.quorums.SetApplied(state.Membership, state.Index, isMembershipChanged)
 	// A read barrier must find the new membership in the status.
 	// It must not find a revision that is below those of lost entries.
-	if !state.IsJumpPending {
+	if !state.isProvisional() {
 		defer n.reads.SetApplied(state.getLastPosition())
 	}
 	if !isMembershipChanged {

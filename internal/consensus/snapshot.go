@@ -146,7 +146,7 @@ func (n *Node) finishFetch(fetched State, err error) {
 func (n *Node) installSnapshot(state State) bool {
 	n.maintenanceMutex.Lock()
 	defer n.maintenanceMutex.Unlock()
-	err := n.config.StateMachine.InstallSnapshot()
+	err := n.config.StateMachine.InstallSnapshot(state.isProvisional())
 	var loaded loadedLog
 	if err == nil {
 		loaded, err = alignLog(n.config.Log, state)

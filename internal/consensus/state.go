@@ -54,6 +54,11 @@ func (s State) hasSoleVoter(id uint64) bool {
 	return slices.Equal(s.Membership.ListVoterIDs(), []uint64{id})
 }
 
+// isProvisional reports whether the revision has yet to jump for an epoch that is known to have begun.
+func (s State) isProvisional() bool {
+	return s.IsJumpPending || rejoin.GetEpoch(s.MinTerm) > rejoin.GetEpoch(s.Term)
+}
+
 func (s State) encode() []byte {
 	s.FormatVersion = stateFormatVersion
 	return mustMarshalJSON(s)

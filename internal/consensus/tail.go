@@ -99,6 +99,9 @@ func NewTailDecoder(encodedState []byte) (*TailDecoder, error) {
 // GetIndex returns the index of the last decoded entry.
 func (d *TailDecoder) GetIndex() uint64 { return d.state.Index }
 
+// IsProvisional returns that field for the Batch of the last decoded entry. DecodeChunk leaves it unset.
+func (d *TailDecoder) IsProvisional() bool { return d.state.isProvisional() }
+
 // CountVoters returns the number of voters after the last decoded entry.
 func (d *TailDecoder) CountVoters() int { return len(d.state.Membership.ListVoterIDs()) }
 
@@ -116,6 +119,9 @@ func (d *TailDecoder) DecodeChunk(chunk []byte, applyBatches func([]Batch) ([]an
 		outcome := applyOutcome{state: d.state}
 		// Proposer ids are odd, so no batch is local.
 		err = outcome.addEntry(entry, nil, 0)
+		for index := range outcome.batches {
+			outcome.batches[index].IsProvisional = false // No client reads the store, and the jump may never follow.
+		}
 		if err == nil {
 			_, err = applyBatches(outcome.batches)
 		}

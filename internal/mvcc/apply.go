@@ -9,6 +9,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
+	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc/lease"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -27,6 +28,8 @@ type applier struct {
 	memory  membudget.Budget
 	results resultMemory
 	txns    txnQueue
+	// lastCommittedRevision is zero unless BeginUncommittedLog has set it. The next JumpRevision withdraws later ones.
+	lastCommittedRevision kv.Revision
 }
 
 func (a *applier) getReader() reader { return reader{a.engine, &a.window} }

@@ -33,7 +33,7 @@ func (s *Store) HasOverdueLeases() bool { return s.getSummary().hasOverdueLeases
 func (a *applier) updateNoticeDue() {
 	a.hasOverdueLeases = a.leases.FindOverdueLease(a.now) != nil && !a.areLeasesSuspended()
 	a.isNoticeDue = a.clusterVersion.Has(clusterversion.CommitNotices) &&
-		(a.isMarkDue(a.revision) || a.leases.HasUnstartedLeases() || a.hasOverdueLeases)
+		(a.isMarkDue(a.revision) || a.hasUnconfirmedRevisions() || a.leases.HasUnstartedLeases() || a.hasOverdueLeases)
 }
 
 func (a *applier) applyCommitNotice(payload []byte) error {
@@ -54,6 +54,7 @@ func (a *applier) applyCommitNotice(payload []byte) error {
 		return fmt.Errorf("decode commit notice: %w", fields.Err)
 	}
 	a.addMarkIfDue(revision)
+	a.confirmRevision(revision)
 	a.leases.StartLeases(leaseSequence, a.now)
 	a.hash = mixHash(a.hash, int64(kindCommitNotice), int64(revision), leaseSequence, int64(a.now))
 	return nil

@@ -212,7 +212,7 @@ func (p *versionPage) addSpanChanges() (hasEarlierSpan bool, err error) {
 		return false, err
 	}
 	// The header's revision skips the gap that a restore from a backup leaves.
-	next, err := p.GetHeader(spanMinRevision - 1)
+	next, err := p.Reader.GetHeader(spanMinRevision - 1)
 	p.position = pageToken{revision: next.Revision}
 	return true, err
 }

@@ -270,6 +270,8 @@ func TestResolveTimeRefusesTimesOfLostWrites(t *testing.T) {
 		batch := mvcc.Batch{UnixNanos: startTime.Add(offset).UnixNano(), FollowsLoss: followsLoss, Commands: commands}
 		_, err := f.Apply([]mvcc.Batch{batch})
 		require.NoError(t, err)
+		f.elapsed = offset
+		f.confirmRevisions()
 		return int64(f.GetRevision())
 	}
 	put := encodeOperations(t, newPut("a", ""))

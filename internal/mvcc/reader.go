@@ -114,6 +114,9 @@ func (r reader) checkRevision(revision kv.Revision) error {
 	case revision >= r.window.jumpRevision:
 		return nil
 	}
+	if _, isWithdrawn := r.window.findWithdrawnRange(revision); isWithdrawn {
+		return rpctypes.ErrGRPCCompacted
+	}
 	// A client may have seen a skipped revision with other content before the backup was restored.
 	header, err := r.GetHeader(revision)
 	if err == nil && header.Revision != revision {

@@ -98,6 +98,12 @@ func (s *state) encodeWindow() *mvccpb.Window {
 		PurgeRevision:   int64(s.purgeRevision),
 		PurgeIndex:      s.purgeIndex,
 		Marks:           make([]*mvccpb.TimeMark, len(s.marks)),
+
+		ConfirmedRevision: int64(s.window.confirmedRevision),
+	}
+	for _, withdrawn := range s.window.withdrawnRanges {
+		message.WithdrawnRanges = append(message.WithdrawnRanges,
+			&mvccpb.RevisionRange{StartRevision: int64(withdrawn.start), EndRevision: int64(withdrawn.end)})
 	}
 	marks := make([]mvccpb.TimeMark, len(s.marks))
 	for i, mark := range s.marks {
@@ -113,6 +119,12 @@ func (s *state) decodeWindow(message *mvccpb.Window) {
 		baseRevision:    kv.Revision(message.GetBaseRevision()),
 		compactRevision: kv.Revision(message.GetCompactRevision()),
 		jumpRevision:    kv.Revision(message.GetJumpRevision()),
+
+		confirmedRevision: kv.Revision(message.GetConfirmedRevision()),
+	}
+	for _, withdrawn := range message.GetWithdrawnRanges() {
+		s.window.withdrawnRanges = append(s.window.withdrawnRanges,
+			revisionRange{kv.Revision(withdrawn.StartRevision), kv.Revision(withdrawn.EndRevision)})
 	}
 	s.purgeRevision, s.purgeIndex = kv.Revision(message.GetPurgeRevision()), message.GetPurgeIndex()
 	for _, mark := range message.GetMarks() {

@@ -54,6 +54,7 @@ func newVersion4State() (state, []lease.Record) {
 func newCurrentState() (state, []lease.Record) {
 	current, leases := newVersion4State()
 	current.clusterVersion = clusterversion.Max
+	current.window.confirmedRevision, current.window.withdrawnRanges = 45, []revisionRange{{46, 47}}
 	current.access = auth.NewState(&accesspb.State{
 		IsEnabled: true, Sequence: 35, Revision: 36,
 		Users: []*accesspb.User{{

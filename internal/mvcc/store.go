@@ -25,6 +25,8 @@ type Batch struct {
 	Commands [][]byte
 	// FollowsLoss reports that committed entries before this batch may have been lost.
 	FollowsLoss bool
+	// IsProvisional reports that a later batch has FollowsLoss. Until then, readers and the observer see no change.
+	IsProvisional bool
 	// NeedsResults is set on the member that proposed the batch. Other members build no responses.
 	NeedsResults bool
 	// Prepared is nil, or the result of PrepareCommands for the commands of the consecutive batches that share it, all in
@@ -57,7 +59,9 @@ type Store struct {
 	applier   applier
 	leases    lease.Table
 	published atomic.Pointer[sharedView]
-	access    atomic.Pointer[auth.State]
+	// heldView is the last view before the provisional batches, or nil if the last batch was not provisional.
+	heldView *sharedView
+	access   atomic.Pointer[auth.State]
 	// isFollower is set in the store of a Follower.
 	isFollower                               bool
 	omittedValueCount, putCount, deleteCount atomic.Int64
@@ -81,6 +85,23 @@ func (s *Store) SetMemoryBudget(memory membudget.Budget) { s.applier.setMemoryBu
 
 // Reset replaces the store's content, as Open does. Until it returns, reads see the earlier content.
 func (s *Store) Reset(engine storage.Engine, encodedState []byte) error {
+	if err := s.loadState(engine, encodedState); err != nil {
+		return err
+	}
+	s.publish(engine.AcquireView())
+	return nil
+}
+
+// ResetProvisionally is Reset for the state after a provisional batch. Reads go on to see the earlier content.
+func (s *Store) ResetProvisionally(engine storage.Engine, encodedState []byte) error {
+	if err := s.loadState(engine, encodedState); err != nil {
+		return err
+	}
+	s.withholdChanges()
+	return nil
+}
+
+func (s *Store) loadState(engine storage.Engine, encodedState []byte) error {
 	state, leases, err := unmarshalState(encodedState)
 	if err != nil {
 		return err
@@ -98,13 +119,13 @@ func (s *Store) Reset(engine storage.Engine, encodedState []byte) error {
 	engine.SetClusterVersion(state.clusterVersion)
 	engine.SetQuota(state.policy.QuotaBytes)
 	engine.SetBaseRevision(state.window.baseRevision, false)
-	s.publish(s.applier.engine.AcquireView())
 	return nil
 }
 
 // Close releases the store's view of the engine. Later reads fail.
 func (s *Store) Close() {
-	s.replaceView(closedView{s.applier.revision})
+	s.replaceView(s.applier.summary, closedView{s.applier.revision})
+	s.releaseHeldView()
 }
 
 // Apply applies batches in order, and returns the results of those with NeedsResults. Only the results retain slices
@@ -120,6 +141,13 @@ func (s *Store) Apply(batches []Batch) ([][]Result, error) {
 	if count := len(batches); count > 0 && batches[count-1].UnixNanos != 0 {
 		s.clusterUnixNanos.Store(batches[count-1].UnixNanos)
 	}
+	if count := len(batches); count > 0 && batches[count-1].IsProvisional || count == 0 && s.heldView != nil {
+		s.withholdChanges()
+		return results, nil
+	}
+	if slices.ContainsFunc(batches, func(batch Batch) bool { return batch.FollowsLoss }) {
+		s.applier.resetChanges() // Some of them may be withdrawn. Watchers read the others from storage.
+	}
 	s.publish(s.applier.engine.AcquireView())
 	s.answerPointRequest()
 	return results, nil
@@ -133,7 +161,8 @@ func (s *Store) publish(engineView storage.View) {
 		a.midpointRevision = a.findMidpointRevision()
 		s.publishAccess()
 	}
-	s.replaceView(engineView)
+	s.replaceView(a.summary, engineView)
+	s.releaseHeldView()
 	if s.observer != nil {
 		s.observer.Publish(a.changes, a.revision, a.window.getOldestWatchRevision())
 	}
@@ -149,8 +178,8 @@ func (s *Store) GetEventCounts() (putCount, deleteCount int64) {
 	return s.putCount.Load(), s.deleteCount.Load()
 }
 
-func (s *Store) replaceView(engineView storage.View) {
-	view := &sharedView{summary: s.applier.summary, engineView: engineView}
+func (s *Store) replaceView(visible summary, engineView storage.View) {
+	view := &sharedView{summary: visible, engineView: engineView}
 	view.reader = reader{engineView, &view.summary.window}
 	view.referenceCount.Store(1)
 	if previous := s.published.Swap(view); previous != nil {

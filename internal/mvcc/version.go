@@ -30,6 +30,8 @@ func (a *applier) applyClusterVersion(request *wrapperspb.Int32Value) (any, erro
 	}
 	if version > a.clusterVersion {
 		a.clusterVersion = version
+		// No epoch starts before a member has applied the version that allows a jump, so this entry is committed.
+		a.confirmRevision(a.revision)
 		a.engine.SetClusterVersion(version)
 		a.hash = mixHash(a.hash, int64(kindClusterVersion), int64(version))
 	}

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"fmt"
 	"sort"
 	"time"
@@ -55,6 +56,11 @@ type window struct {
 	compactRevision kv.Revision
 	// jumpRevision is the target of the last JumpRevision, or zero.
 	jumpRevision kv.Revision
+	// confirmedRevision is the newest revision that the log proves to have been committed. It is zero before cluster
+	// version 5.
+	confirmedRevision kv.Revision
+	// withdrawnRanges are stored, but not readable. The slice is replaced, never modified, because views share it.
+	withdrawnRanges []revisionRange
 	// erasureIndex is the result of GetErasureIndex. It is not encoded.
 	erasureIndex uint64
 	// hasStopped reports that the window has stopped since that erasure. No erasure for that reason precedes
@@ -207,10 +213,12 @@ func (s *Store) JumpRevision(revision kv.Revision) error {
 	if revision <= a.revision {
 		return fmt.Errorf("jump to revision %d: store is already at revision %d", revision, a.revision)
 	}
-	if err := a.engine.BeginRevision(kv.RevisionHeader{Revision: revision, CommitUnixNanos: a.commitUnixNanos}); err != nil {
+	committedRevision := max(cmp.Or(a.lastCommittedRevision, a.revision), a.getConfirmedRevision())
+	if err := a.beginJump(revision, committedRevision); err != nil {
 		return fmt.Errorf("jump to revision %d: %w", revision, err)
 	}
-	a.revision, a.window.jumpRevision = revision, revision
+	a.lastCommittedRevision = 0
+	a.confirmRevision(revision)
 	// Member ids, log indexes and the free space of the earlier cluster mean nothing in the new one.
 	a.alarms, a.purgeIndex, a.putUsage = nil, 0, PutUsage{}
 	a.clusterStartUnixNanos = 0

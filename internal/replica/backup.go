@@ -134,6 +134,7 @@ func ReplayLog(
 	if err != nil {
 		return 0, err
 	}
+	store.BeginUncommittedLog(decoder.IsProvisional())
 	if readLog == nil {
 		return decoder.CountVoters(), nil
 	}

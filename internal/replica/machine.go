@@ -155,6 +155,8 @@ func (m *machine) Apply(batches []consensus.Batch) ([]any, error) {
 			NeedsResults: batch.IsLocal,
 			FollowsLoss:  batch.FollowsLoss,
 			Prepared:     prepared,
+
+			IsProvisional: batch.IsProvisional,
 		})
 	}
 	err := applyRun()
@@ -296,7 +298,7 @@ func (m *machine) hasSnapshotShortage() bool {
 	return m.config.Clock.ReadMonotonic() < time.Duration(m.shortageExpiry.Load())
 }
 
-func (m *machine) InstallSnapshot() error {
+func (m *machine) InstallSnapshot(isProvisional bool) error {
 	if err := m.closeEngine(); err != nil {
 		return err
 	}
@@ -306,6 +308,9 @@ func (m *machine) InstallSnapshot() error {
 	metadata, err := m.openEngine()
 	if err != nil {
 		return err
+	}
+	if isProvisional {
+		return m.store.ResetProvisionally(m.engine, metadata.StoreState)
 	}
 	return m.store.Reset(m.engine, metadata.StoreState)
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
 )
 
 // writeWithoutLastMember leaves a write on only the first two of three voters, and stops all three.
@@ -140,5 +142,59 @@ func TestScenarioLossCoversNoMemberThatFailsLater(t *testing.T) {
 		c.runFor(time.Second)
 		c.attestDisks(true)
 		requireNoLeader(c, members[3:]...)
+	})
+}
+
+// supersedeEntryOfLeader leaves the first of three voters running with an uncommitted write. The others acknowledge a
+// write of the same key at that revision, and lose it.
+func supersedeEntryOfLeader(c *cluster, members []*member) (isAcknowledged *bool) {
+	stopClients(c)
+	survivor, lost, wiped := members[0], members[1], members[2]
+	reconnect := disconnectMembers(c, members[:1], members[1:])
+	isAcknowledged = startWrite(c, survivor)
+	requireWrite(c, requireLeader(c, lost, wiped))
+	c.loseMember(lost)
+	c.eraseDisk(wiped)
+	startMembers(wiped)
+	reconnect()
+	requireAdvice(c, wiped, lossAdvice)
+	return isAcknowledged
+}
+
+func TestScenarioSupersededEntriesOfSurvivorReuseNoRevision(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		isAcknowledged := supersedeEntryOfLeader(c, members)
+		requireLossAttestation(c, members[2])
+		requireProgress(c, members[0], members[2])
+		require.Len(t, c.history.supersededChanges, 1)
+		require.False(t, *isAcknowledged)
+	})
+}
+
+func TestScenarioSupersededEntriesAreInvisibleBeforeJump(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		survivor, wiped := members[0], members[2]
+		supersedeEntryOfLeader(c, members)
+		client := &watcher{cluster: c, nextRevision: int64(survivor.process.getStore().GetRevision())}
+		c.workload.watchers = append(c.workload.watchers, client)
+		client.resumeStream(survivor.process)
+		release := holdMessages(c, func(message *raftpb.Message) bool {
+			return slices.ContainsFunc(message.GetEntries(), func(entry *raftpb.Entry) bool {
+				return rejoin.GetEpoch(entry.GetTerm()) > 0 && len(entry.GetData()) > 0
+			}) && len(c.history.supersededChanges) > 0
+		})
+		requireLossAttestation(c, wiped)
+		requireCondition(c, "the superseded entry is applied", func() bool { return len(c.history.supersededChanges) > 0 })
+		c.runFor(100 * time.Millisecond)
+		require.Zero(t, c.history.jumpRevision)
+		require.NotZero(t, c.workload.readKeys(survivor.process, "", 0))
+
+		node := survivor.process.replica.GetConsensus()
+		requireCondition(c, "a checkpoint holds that entry", func() bool { return node.RequestCheckpoint(node.GetAppliedIndex()) })
+		restartMember(survivor)
+		c.runFor(time.Second)
+		require.False(t, survivor.process.replica.GetStatus().IsServing)
+		release(matchNone)
+		requireProgress(c, survivor, wiped)
 	})
 }

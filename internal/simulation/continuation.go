@@ -1,6 +1,13 @@
 package simulation
 
-import "slices"
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
 
 // continuation is the part of the history after a jump of the revision. Only the final check of progress runs in it.
 type continuation struct {
@@ -9,6 +16,10 @@ type continuation struct {
 	// jumpRevision is the target of the first jump, or zero.
 	jumpRevision int64
 	laterChanges map[int64]change
+	// supersededChanges are a survivor's, from the first one that differs from the lost change at its revision.
+	supersededChanges map[int64]change
+	// survivingRevision is the revision from which the first jump started.
+	survivingRevision int64
 }
 
 // allowLoss records that m has accepted the loss of the writes that only lost members had.
@@ -18,7 +29,7 @@ func (h *history) allowLoss(m *member) {
 	if h.laterChanges != nil {
 		return
 	}
-	h.laterChanges = map[int64]change{}
+	h.laterChanges, h.supersededChanges = map[int64]change{}, map[int64]change{}
 	for _, survivor := range c.listSurvivors() {
 		if survivor.process != nil {
 			h.minBaseRevision = max(h.minBaseRevision, int64(survivor.process.getStore().GetRevision()))
@@ -54,7 +65,7 @@ func (h *history) recordLaterChange(id uint64, applied change) {
 		c.reportViolation("member %d jumped from revision %d, but revision %d had survived",
 			id, applied.previousRevision, h.minBaseRevision)
 	case h.jumpRevision == 0:
-		h.jumpRevision = revision
+		h.jumpRevision, h.survivingRevision = revision, applied.previousRevision
 		c.recordEvent("revision jump", "from %d to %d", applied.previousRevision, revision)
 		if applied.previousRevision < h.observedRevision {
 			c.counts["revision jump over revisions that clients had seen"]++
@@ -65,5 +76,74 @@ func (h *history) recordLaterChange(id uint64, applied change) {
 		if source := h.writes[event.value]; source != nil {
 			source.revision = revision
 		}
+	}
+}
+
+// tryRecordSupersededChange accepts a change at the revision of a lost one, between an attestation and its jump. Reads,
+// watches and responses are still compared with the lost change, so a client that sees this one is a violation.
+func (h *history) tryRecordSupersededChange(applied change) (isSuperseded bool) {
+	revision := int64(applied.header.Revision)
+	if h.laterChanges == nil || revision <= h.minBaseRevision || revision != applied.previousRevision+1 {
+		return false
+	}
+	_, followsSuperseded := h.supersededChanges[revision-1]
+	isDifferent := revision <= h.getRevision() &&
+		(applied.header != h.changes[revision].header || !slices.Equal(applied.events, h.changes[revision].events))
+	if !followsSuperseded && !isDifferent {
+		return false
+	}
+	if len(h.supersededChanges) == 0 {
+		h.cluster.recordEvent("superseded entries committed", "from revision %d", revision)
+	}
+	h.supersededChanges[revision] = applied
+	return true
+}
+
+// listSurvivingValues returns the value of each key just before the jump.
+func (h *history) listSurvivingValues() map[string]string {
+	values := map[string]string{}
+	for revision := int64(1); revision <= h.survivingRevision; revision++ {
+		applied, isSuperseded := h.supersededChanges[revision]
+		if !isSuperseded {
+			applied = h.changes[revision]
+		}
+		for _, event := range applied.events {
+			if values[event.key] = event.value; event.number == 0 {
+				delete(values, event.key)
+			}
+		}
+	}
+	return values
+}
+
+// checkJump checks the store of p, which has published the first jump: it has every surviving value, and no revision
+// that a client can read or compare with has other content than at its first assignment.
+func (h *history) checkJump(p *process) {
+	c, store := h.cluster, p.replica.GetStore()
+	readKeys := func(revision int64) (versions []version, isReadable bool) {
+		response, err := store.Range(&pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Revision: revision})
+		if err != nil && !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			p.checkReadError(err)
+		}
+		for _, keyValue := range response.GetKvs() {
+			versions = append(versions, importVersion(keyValue))
+		}
+		return versions, err == nil
+	}
+	for _, revision := range slices.Sorted(maps.Keys(h.supersededChanges)) {
+		if versions, isReadable := readKeys(revision); isReadable {
+			c.reportViolation("revision %d changed: member %d reads %v", revision, p.member.id, versions)
+		}
+	}
+	versions, isReadable := readKeys(h.jumpRevision)
+	values := map[string]string{}
+	for _, current := range versions {
+		values[current.key] = current.value
+		if !h.isAfterJump(current.modRevision) && current != h.getVersion(current.key, current.modRevision) {
+			c.reportViolation("revision %d changed: member %d has %v", current.modRevision, p.member.id, current)
+		}
+	}
+	if expected := h.listSurvivingValues(); isReadable && !maps.Equal(values, expected) {
+		c.reportViolation("member %d has %v after the jump, expected %v", p.member.id, values, expected)
 	}
 }

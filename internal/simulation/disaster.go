@@ -20,6 +20,9 @@ func (c *cluster) runDisaster() {
 	for _, m := range founders[staleCount:] {
 		restoreActions = append(restoreActions, c.copyDisk(m))
 	}
+	if c.drawPercent(50) {
+		c.leaveUncommittedEntries(founders[:staleCount])
+	}
 	for _, m := range founders[:staleCount] {
 		c.crashMember(m)
 		m.restartAfter(longOutage)
@@ -59,6 +62,22 @@ func (c *cluster) runDisaster() {
 			c.loseMember(m)
 		}
 	}
+}
+
+// leaveUncommittedEntries makes one of minority the leader, and gives it writes that the other members never receive.
+// The caller must stop minority next.
+func (c *cluster) leaveUncommittedEntries(minority []*member) {
+	leader := c.findLeader().getServingProcess()
+	if len(minority) == 0 || leader == nil {
+		return
+	}
+	successor := minority[0]
+	leader.schedule(0, func() { _ = leader.replica.GetConsensus().TransferLeadership(successor.raftID) }) // It may be refused.
+	c.runFor(c.drawDuration(100*time.Millisecond, time.Second))
+	others := slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return slices.Contains(minority, m) })
+	defer c.network.blockLinks(minority, others)()
+	c.workload.sendBurst()
+	c.runFor(c.drawDuration(100*time.Millisecond, 400*time.Millisecond))
 }
 
 // addVoters adds learners and promotes them, one by one. It stops at the first step that does not succeed in time.

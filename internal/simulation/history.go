@@ -107,6 +107,9 @@ func (h *history) listVersions(revision int64) (versions []version) {
 // client has seen, may be assigned again.
 func (h *history) recordChange(id uint64, applied change) {
 	c, revision := h.cluster, int64(applied.header.Revision)
+	if h.tryRecordSupersededChange(applied) {
+		return
+	}
 	if revision <= h.getRevision() {
 		if expected := h.changes[revision]; applied.header != expected.header || !slices.Equal(applied.events, expected.events) {
 			c.reportViolation("revision %d changed: member %d applied %v at %d, another %v at %d", revision, id,
@@ -273,9 +276,13 @@ func (e *observedEngine) Publish() error {
 			applied.earliestTime = m.cluster.now
 		}
 		m.cluster.history.recordChange(m.id, applied)
+		if int64(applied.header.Revision) == m.cluster.history.jumpRevision {
+			e.process.hasUncheckedJump = true
+		}
 	}
 	e.changes = nil
-	if m.cluster.history.isInsideRestore(int64(e.GetRevision())) {
+	_, isSuperseded := m.cluster.history.supersededChanges[int64(e.GetRevision())]
+	if !isSuperseded && m.cluster.history.isInsideRestore(int64(e.GetRevision())) {
 		m.cluster.reportViolation("member %d published revision %d, at which a restore is incomplete", m.id, e.GetRevision())
 	}
 	m.cluster.suspendWorker(m, max(0, m.applyStalledUntil-m.cluster.now)+m.cluster.drawDuration(10*time.Microsecond, m.cluster.diskLatency))

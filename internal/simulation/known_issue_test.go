@@ -122,24 +122,3 @@ func TestScenarioVoterThatMissedTwoRemovalsNeedsNoOperator(t *testing.T) {
 	})
 	t.Skip("expected failure: a voter that has missed two removals cannot be told from an old copy of the larger cluster")
 }
-
-// This test is expected to fail: see journal/bugs/superseded-entries-commit-after-loss.md.
-func TestSupersededEntriesOfSurvivorReuseNoRevision(t *testing.T) {
-	c := newCluster(1, getTraceWriter())
-	err := c.runScenario(func() {
-		c.foundCluster(3)
-		requireProgress(c, c.members...)
-		members := listMembersLeaderFirst(c)
-		survivor, lost, wiped := members[0], members[1], members[2]
-		unblock := c.network.blockLinks(members[:1], members[1:])
-		startWrite(c, survivor)
-		c.runFor(100 * time.Millisecond)
-		stopMembers(survivor)
-		requireWrite(c, requireLeader(c, lost, wiped))
-		c.loseMember(lost)
-		c.eraseDisk(wiped)
-		unblock()
-	})
-	require.ErrorContains(t, err, "changed", "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: after attest --members-lost, a survivor's uncommitted entries take the revisions of lost writes")
-}

@@ -107,6 +107,12 @@ var randomlyCaughtBugs = []plantedBug{
 
 // scriptedBugs remove one rule of the protocol each. The name is that of the scenario that must fail.
 var scriptedBugs = []plantedBug{
+	{"SupersededEntriesOfSurvivorReuseNoRevision", []edit{
+		{"mvcc/loss.go", "a.beginJump(revision, a.getConfirmedRevision())", "a.beginJump(revision, a.revision)"},
+	}, "revision [0-9]+ changed"},
+	{"SupersededEntriesAreInvisibleBeforeJump", []edit{
+		{"consensus/apply.go", "batch.IsProvisional = o.state.isProvisional()", "batch.IsProvisional = false"},
+	}, "delivered|read|answered"},
 	{"WithoutSnapshotsDetectsRestoredFiles", []edit{
 		{"wal/origin.go", "> ChangeTimeTolerance", "> time.Hour"},
 	}, "was elected and lacks"},

@@ -41,6 +41,8 @@ type process struct {
 	workers     []*worker
 	peerURLs    map[uint64][]string
 	lastStatus  *consensus.Status
+	// hasUncheckedJump is set from applying the first jump until the store has published it.
+	hasUncheckedJump bool
 }
 
 // worker stands in for one goroutine of the replica.
@@ -101,6 +103,10 @@ func (p *process) observeEffects() {
 	}
 	if m.process == nil {
 		return
+	}
+	if h := &m.cluster.history; p.hasUncheckedJump && h.isAfterJump(int64(p.getStore().GetRevision())) {
+		p.hasUncheckedJump = false
+		h.checkJump(p)
 	}
 	status := p.replica.GetConsensus().GetStatus()
 	if status != p.lastStatus {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/voskar-cloud/revstore/internal/localcluster"
@@ -63,7 +64,16 @@ func TestRescueHoldsLastAcknowledgedWrite(t *testing.T) {
 		response, err := client.Get(clustertest.NewContext(t), "~last")
 		require.NoError(t, err)
 		require.Len(t, response.Kvs, 1)
-		require.Equal(t, lastWrite.Header.Revision, response.Kvs[0].ModRevision)
+		require.Equal(t, "value", string(response.Kvs[0].Value))
+		require.Equal(t, lastWrite.Header.Revision, response.Kvs[0].CreateRevision)
+		// A survivor that has not learned of the write's commit cannot tell it from a superseded one.
+		_, err = client.Get(clustertest.NewContext(t), "~last", clientv3.WithRev(lastWrite.Header.Revision))
+		if response.Kvs[0].ModRevision == lastWrite.Header.Revision {
+			require.NoError(t, err)
+		} else {
+			require.Equal(t, restoredRevision, response.Kvs[0].ModRevision)
+			require.ErrorIs(t, err, rpctypes.ErrCompacted)
+		}
 		require.Equal(t, expectedKeys, readKeys(t, client, revision))
 		require.Equal(t, expectedPastKeys, readKeys(t, client, revision/2))
 		requireContinuation(t, client, restoredRevision, lease)

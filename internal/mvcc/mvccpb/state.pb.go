@@ -240,9 +240,13 @@ type Window struct {
 	PurgeRevision int64  `protobuf:"varint,5,opt,name=purge_revision,json=purgeRevision,proto3" json:"purge_revision,omitempty"`
 	PurgeIndex    uint64 `protobuf:"varint,6,opt,name=purge_index,json=purgeIndex,proto3" json:"purge_index,omitempty"`
 	// In the order of time.
-	Marks         []*TimeMark `protobuf:"bytes,7,rep,name=marks,proto3" json:"marks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Marks []*TimeMark `protobuf:"bytes,7,rep,name=marks,proto3" json:"marks,omitempty"`
+	// The newest revision that is known to have been committed with its present content.
+	ConfirmedRevision int64 `protobuf:"varint,8,opt,name=confirmed_revision,json=confirmedRevision,proto3" json:"confirmed_revision,omitempty"`
+	// In ascending order.
+	WithdrawnRanges []*RevisionRange `protobuf:"bytes,9,rep,name=withdrawn_ranges,json=withdrawnRanges,proto3" json:"withdrawn_ranges,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Window) Reset() {
@@ -324,6 +328,73 @@ func (x *Window) GetMarks() []*TimeMark {
 	return nil
 }
 
+func (x *Window) GetConfirmedRevision() int64 {
+	if x != nil {
+		return x.ConfirmedRevision
+	}
+	return 0
+}
+
+func (x *Window) GetWithdrawnRanges() []*RevisionRange {
+	if x != nil {
+		return x.WithdrawnRanges
+	}
+	return nil
+}
+
+// RevisionRange holds the revisions from start_revision up to, but not including, end_revision.
+type RevisionRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartRevision int64                  `protobuf:"varint,1,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"`
+	EndRevision   int64                  `protobuf:"varint,2,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevisionRange) Reset() {
+	*x = RevisionRange{}
+	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevisionRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevisionRange) ProtoMessage() {}
+
+func (x *RevisionRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevisionRange.ProtoReflect.Descriptor instead.
+func (*RevisionRange) Descriptor() ([]byte, []int) {
+	return file_internal_mvcc_mvccpb_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RevisionRange) GetStartRevision() int64 {
+	if x != nil {
+		return x.StartRevision
+	}
+	return 0
+}
+
+func (x *RevisionRange) GetEndRevision() int64 {
+	if x != nil {
+		return x.EndRevision
+	}
+	return 0
+}
+
 // TimeMark states that a revision was committed by a time on the state machine's clock.
 type TimeMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -335,7 +406,7 @@ type TimeMark struct {
 
 func (x *TimeMark) Reset() {
 	*x = TimeMark{}
-	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[3]
+	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +418,7 @@ func (x *TimeMark) String() string {
 func (*TimeMark) ProtoMessage() {}
 
 func (x *TimeMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[3]
+	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +431,7 @@ func (x *TimeMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeMark.ProtoReflect.Descriptor instead.
 func (*TimeMark) Descriptor() ([]byte, []int) {
-	return file_internal_mvcc_mvccpb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_mvcc_mvccpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TimeMark) GetClockNanos() int64 {
@@ -389,7 +460,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[4]
+	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +472,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[4]
+	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +485,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_mvcc_mvccpb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_mvcc_mvccpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Policy) GetRetentionNanos() int64 {
@@ -450,7 +521,7 @@ type Alarm struct {
 
 func (x *Alarm) Reset() {
 	*x = Alarm{}
-	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[5]
+	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +533,7 @@ func (x *Alarm) String() string {
 func (*Alarm) ProtoMessage() {}
 
 func (x *Alarm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[5]
+	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +546,7 @@ func (x *Alarm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alarm.ProtoReflect.Descriptor instead.
 func (*Alarm) Descriptor() ([]byte, []int) {
-	return file_internal_mvcc_mvccpb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_mvcc_mvccpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Alarm) GetMemberId() uint64 {
@@ -503,7 +574,7 @@ type PutUsage struct {
 
 func (x *PutUsage) Reset() {
 	*x = PutUsage{}
-	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[6]
+	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +586,7 @@ func (x *PutUsage) String() string {
 func (*PutUsage) ProtoMessage() {}
 
 func (x *PutUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[6]
+	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +599,7 @@ func (x *PutUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutUsage.ProtoReflect.Descriptor instead.
 func (*PutUsage) Descriptor() ([]byte, []int) {
-	return file_internal_mvcc_mvccpb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_mvcc_mvccpb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PutUsage) GetChargedBytes() int64 {
@@ -565,7 +636,7 @@ type Leases struct {
 
 func (x *Leases) Reset() {
 	*x = Leases{}
-	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[7]
+	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +648,7 @@ func (x *Leases) String() string {
 func (*Leases) ProtoMessage() {}
 
 func (x *Leases) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[7]
+	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +661,7 @@ func (x *Leases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leases.ProtoReflect.Descriptor instead.
 func (*Leases) Descriptor() ([]byte, []int) {
-	return file_internal_mvcc_mvccpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_mvcc_mvccpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Leases) GetSequence() int64 {
@@ -653,7 +724,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[8]
+	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +736,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[8]
+	mi := &file_internal_mvcc_mvccpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +749,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_internal_mvcc_mvccpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_mvcc_mvccpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Migration) GetPhase() int32 {
@@ -745,7 +816,7 @@ const file_internal_mvcc_mvccpb_state_proto_rawDesc = "" +
 	"\x12last_elapsed_nanos\x18\x04 \x01(\x03R\x10lastElapsedNanos\x12\x12\n" +
 	"\x04hash\x18\x05 \x01(\x06R\x04hash\x12'\n" +
 	"\x0frevision_offset\x18\x06 \x01(\x03R\x0erevisionOffset\x127\n" +
-	"\x18cluster_start_unix_nanos\x18\a \x01(\x03R\x15clusterStartUnixNanos\"\x9d\x02\n" +
+	"\x18cluster_start_unix_nanos\x18\a \x01(\x03R\x15clusterStartUnixNanos\"\x95\x03\n" +
 	"\x06Window\x12'\n" +
 	"\x0foldest_revision\x18\x01 \x01(\x03R\x0eoldestRevision\x12#\n" +
 	"\rbase_revision\x18\x02 \x01(\x03R\fbaseRevision\x12)\n" +
@@ -754,7 +825,12 @@ const file_internal_mvcc_mvccpb_state_proto_rawDesc = "" +
 	"\x0epurge_revision\x18\x05 \x01(\x03R\rpurgeRevision\x12\x1f\n" +
 	"\vpurge_index\x18\x06 \x01(\x04R\n" +
 	"purgeIndex\x12-\n" +
-	"\x05marks\x18\a \x03(\v2\x17.revstore.mvcc.TimeMarkR\x05marks\"G\n" +
+	"\x05marks\x18\a \x03(\v2\x17.revstore.mvcc.TimeMarkR\x05marks\x12-\n" +
+	"\x12confirmed_revision\x18\b \x01(\x03R\x11confirmedRevision\x12G\n" +
+	"\x10withdrawn_ranges\x18\t \x03(\v2\x1c.revstore.mvcc.RevisionRangeR\x0fwithdrawnRanges\"Y\n" +
+	"\rRevisionRange\x12%\n" +
+	"\x0estart_revision\x18\x01 \x01(\x03R\rstartRevision\x12!\n" +
+	"\fend_revision\x18\x02 \x01(\x03R\vendRevision\"G\n" +
 	"\bTimeMark\x12\x1f\n" +
 	"\vclock_nanos\x18\x01 \x01(\x03R\n" +
 	"clockNanos\x12\x1a\n" +
@@ -800,34 +876,36 @@ func file_internal_mvcc_mvccpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_mvcc_mvccpb_state_proto_rawDescData
 }
 
-var file_internal_mvcc_mvccpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_mvcc_mvccpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_mvcc_mvccpb_state_proto_goTypes = []any{
 	(*State)(nil),          // 0: revstore.mvcc.State
 	(*Progress)(nil),       // 1: revstore.mvcc.Progress
 	(*Window)(nil),         // 2: revstore.mvcc.Window
-	(*TimeMark)(nil),       // 3: revstore.mvcc.TimeMark
-	(*Policy)(nil),         // 4: revstore.mvcc.Policy
-	(*Alarm)(nil),          // 5: revstore.mvcc.Alarm
-	(*PutUsage)(nil),       // 6: revstore.mvcc.PutUsage
-	(*Leases)(nil),         // 7: revstore.mvcc.Leases
-	(*Migration)(nil),      // 8: revstore.mvcc.Migration
-	(*accesspb.State)(nil), // 9: revstore.access.State
+	(*RevisionRange)(nil),  // 3: revstore.mvcc.RevisionRange
+	(*TimeMark)(nil),       // 4: revstore.mvcc.TimeMark
+	(*Policy)(nil),         // 5: revstore.mvcc.Policy
+	(*Alarm)(nil),          // 6: revstore.mvcc.Alarm
+	(*PutUsage)(nil),       // 7: revstore.mvcc.PutUsage
+	(*Leases)(nil),         // 8: revstore.mvcc.Leases
+	(*Migration)(nil),      // 9: revstore.mvcc.Migration
+	(*accesspb.State)(nil), // 10: revstore.access.State
 }
 var file_internal_mvcc_mvccpb_state_proto_depIdxs = []int32{
-	1, // 0: revstore.mvcc.State.progress:type_name -> revstore.mvcc.Progress
-	2, // 1: revstore.mvcc.State.window:type_name -> revstore.mvcc.Window
-	4, // 2: revstore.mvcc.State.policy:type_name -> revstore.mvcc.Policy
-	5, // 3: revstore.mvcc.State.alarms:type_name -> revstore.mvcc.Alarm
-	6, // 4: revstore.mvcc.State.put_usage:type_name -> revstore.mvcc.PutUsage
-	7, // 5: revstore.mvcc.State.leases:type_name -> revstore.mvcc.Leases
-	8, // 6: revstore.mvcc.State.migration:type_name -> revstore.mvcc.Migration
-	9, // 7: revstore.mvcc.State.access:type_name -> revstore.access.State
-	3, // 8: revstore.mvcc.Window.marks:type_name -> revstore.mvcc.TimeMark
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: revstore.mvcc.State.progress:type_name -> revstore.mvcc.Progress
+	2,  // 1: revstore.mvcc.State.window:type_name -> revstore.mvcc.Window
+	5,  // 2: revstore.mvcc.State.policy:type_name -> revstore.mvcc.Policy
+	6,  // 3: revstore.mvcc.State.alarms:type_name -> revstore.mvcc.Alarm
+	7,  // 4: revstore.mvcc.State.put_usage:type_name -> revstore.mvcc.PutUsage
+	8,  // 5: revstore.mvcc.State.leases:type_name -> revstore.mvcc.Leases
+	9,  // 6: revstore.mvcc.State.migration:type_name -> revstore.mvcc.Migration
+	10, // 7: revstore.mvcc.State.access:type_name -> revstore.access.State
+	4,  // 8: revstore.mvcc.Window.marks:type_name -> revstore.mvcc.TimeMark
+	3,  // 9: revstore.mvcc.Window.withdrawn_ranges:type_name -> revstore.mvcc.RevisionRange
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_mvcc_mvccpb_state_proto_init() }
@@ -841,7 +919,7 @@ func file_internal_mvcc_mvccpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_mvcc_mvccpb_state_proto_rawDesc), len(file_internal_mvcc_mvccpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
