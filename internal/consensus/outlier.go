@@ -59,6 +59,7 @@ func (n *Node) tickOutliers(lateness time.Duration) {
 		CanLead: n.recovery.IsTrusted() && current.IsVoter(n.id) && !n.isStopping && n.getLogStall() == 0,
 	})
 	n.updateReluctance()
+	n.election.SetRoundTrip(n.outliers.GetElectionRoundTrip())
 	n.config.Admission.SetPathLatency(n.outliers.GetPathLatency())
 	for _, id := range n.health.ProbedIDs {
 		probe := n.outliers.BuildProbe(id)

@@ -195,7 +195,7 @@ var scriptedBugs = []plantedBug{
 		{"consensus/intercept.go", "n.election.RecordLateVote(n.now - n.appends.voteTime)", ""},
 	}, "no leader is elected"},
 	{"ElectionOutlastsSlowSyncsOfOneVoter", []edit{
-		{"consensus/intercept.go", "n.vote != raft.None && !n.isVoteDurable()", "false"},
+		{"consensus/intercept.go", "n.vote != raft.None && isVotePending", "isVotePending && false"},
 	}, "together with its vote"},
 	{"AbsentVoterThatReceivesLargeEntryKeepsItsLeader", []edit{
 		{"consensus/node.go", "n.recordAppendProgress(from)", ""},

@@ -35,7 +35,9 @@ type Timer struct {
 	// backoff is the base delay after a campaign or a vote. It doubles until a leader is known.
 	backoff time.Duration
 	// voteDelay is the longest time that a late vote has taken since the last leader was lost.
-	voteDelay   time.Duration
+	voteDelay time.Duration
+	// roundTrip is the argument of SetRoundTrip.
+	roundTrip   time.Duration
 	isReluctant bool
 }
 
@@ -46,6 +48,14 @@ func NewTimer(config Config, now time.Duration) *Timer {
 
 // SetReluctant sets whether this member would be a poor leader, and so campaigns only after the others.
 func (t *Timer) SetReluctant(isReluctant bool) { t.isReluctant = isReluctant }
+
+// SetRoundTrip sets the recent peak of the round trip to a majority, which is what one phase of a campaign can take.
+func (t *Timer) SetRoundTrip(roundTrip time.Duration) {
+	t.roundTrip = min(roundTrip, t.config.ElectionTimeout)
+}
+
+// IsVotePending reports whether the campaign for which this member voted at voteTime may be about to succeed.
+func (t *Timer) IsVotePending(now, voteTime time.Duration) bool { return now-voteTime < t.roundTrip }
 
 // SetLeader records a change of the leader. leaderID is zero if it was lost. voterIDs is sorted.
 func (t *Timer) SetLeader(now time.Duration, leaderID uint64, voterIDs []uint64) {
@@ -88,7 +98,7 @@ func (t *Timer) IsCampaignDue(now time.Duration) bool {
 
 // PostponeCampaign gives the campaign that this member started or voted for the time to finish.
 func (t *Timer) PostponeCampaign(now time.Duration) {
-	t.backoff = min(max(2*t.backoff, t.config.ElectionTimeout/8), 2*t.config.ElectionTimeout)
+	t.backoff = min(max(2*t.backoff, t.config.ElectionTimeout/8, t.roundTrip), 2*t.config.ElectionTimeout)
 	t.campaignTime = now + t.backoff + time.Duration(t.config.Random.Int64N(int64(t.backoff)))
 }
 

@@ -124,6 +124,11 @@ func NewJudge(config Config) *Judge { return &Judge{config: config, peers: map[u
 func (j *Judge) RecordTick(tick Tick) (isProbeDue bool) {
 	j.now = tick.Now
 	j.pauses.addSample(tick.Lateness)
+	if tick.Lateness >= slotDuration {
+		for _, observed := range j.peers {
+			observed.firstTrafficTime = 0 // No probe could be read during this member's own pause.
+		}
+	}
 	j.syncs.addSample(tick.SyncDuration)
 	if tick.AppliedIndex >= j.awaitedIndex {
 		j.awaitedIndex, j.awaitedTime = tick.CommitIndex, tick.Now
@@ -281,6 +286,11 @@ func (j *Judge) GetPathLatency() time.Duration {
 		latency += leader.roundTrips.minimum
 	}
 	return latency
+}
+
+// GetElectionRoundTrip returns the peak of the round trip to a majority without the leader, or zero.
+func (j *Judge) GetElectionRoundTrip() time.Duration {
+	return j.getQuorumRoundTrip(j.member.LeaderID, getPeak)
 }
 
 // isLoaded tells a member that is busy with its own clients from a slow machine. Another leader would gain little, and
