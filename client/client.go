@@ -52,7 +52,12 @@ func New(config clientv3.Config) (*Client, error) {
 
 // Wrap adds the History service to an existing client, and shares its connection.
 func Wrap(etcdClient *clientv3.Client) *Client {
-	return &Client{Client: etcdClient, history: historypb.NewHistoryClient(etcdClient.ActiveConnection())}
+	return WrapHistory(etcdClient, historypb.NewHistoryClient(etcdClient.ActiveConnection()))
+}
+
+// WrapHistory is Wrap with another implementation of the History service.
+func WrapHistory(etcdClient *clientv3.Client, history historypb.HistoryClient) *Client {
+	return &Client{Client: etcdClient, history: history}
 }
 
 // LimitContext returns a context that also ends after RequestTimeout, for use with the methods of clientv3.

@@ -72,3 +72,7 @@ A jump now [withdraws the revisions](bugs/superseded-entries-commit-after-loss.m
 - `TestResolveTimeRefusesTimesOfLostWrites` applies a commit notice after each write. Its assertions are the same.
 - The simulation refused any second content of a revision in a member's storage. Between an attestation and its jump, it
   now refuses that only in a read, a watch, a response or a key's revision.
+
+## The archive's tables
+
+`TestMissingDamagedOrForeignFileIsNamed` damaged the first three data files, and expected a restore to name each. One of them is now a table, which no restore reads, so the test takes a part of the base and two files of changes from the manifests. `TestDamagedTableOrIndexIsNamed` covers the tables. The out-of-window hint that `TestTimeOutsideWindowIsRestoredUnlessItIsInGap` expects now names `--archive URL`.

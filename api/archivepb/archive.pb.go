@@ -295,7 +295,7 @@ func (x *ReadChangesResponse) GetNext() *ReadChangesRequest {
 	return nil
 }
 
-// Page holds events in the order in which they were applied.
+// Page holds events in the order in which they were applied or, as a block of a table, by key and then in that order.
 type Page struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Events        []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -343,8 +343,8 @@ func (x *Page) GetEvents() []*Event {
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each is the difference from the previous event of the page, or from zero.
-	RevisionStep    int64 `protobuf:"varint,1,opt,name=revision_step,json=revisionStep,proto3" json:"revision_step,omitempty"`
-	CommitNanosStep int64 `protobuf:"varint,2,opt,name=commit_nanos_step,json=commitNanosStep,proto3" json:"commit_nanos_step,omitempty"`
+	RevisionStep    int64 `protobuf:"zigzag64,1,opt,name=revision_step,json=revisionStep,proto3" json:"revision_step,omitempty"`
+	CommitNanosStep int64 `protobuf:"zigzag64,2,opt,name=commit_nanos_step,json=commitNanosStep,proto3" json:"commit_nanos_step,omitempty"`
 	// The source revision if a restore wrote this one.
 	RestoredFrom int64  `protobuf:"varint,3,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
 	Key          []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
@@ -353,9 +353,13 @@ type Event struct {
 	Lease   int64  `protobuf:"varint,6,opt,name=lease,proto3" json:"lease,omitempty"`
 	Value   []byte `protobuf:"bytes,7,opt,name=value,proto3" json:"value,omitempty"`
 	// If not empty, a delta against the key's previous value, in place of value.
-	ValueDelta    []byte `protobuf:"bytes,8,opt,name=value_delta,json=valueDelta,proto3" json:"value_delta,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ValueDelta []byte `protobuf:"bytes,8,opt,name=value_delta,json=valueDelta,proto3" json:"value_delta,omitempty"`
+	// The revision minus etcd's create_revision. Zero for a deletion.
+	CreateRevisionDistance int64 `protobuf:"varint,9,opt,name=create_revision_distance,json=createRevisionDistance,proto3" json:"create_revision_distance,omitempty"`
+	// In a table, the number of its earlier events of the same revision.
+	IndexInRevision int32 `protobuf:"varint,10,opt,name=index_in_revision,json=indexInRevision,proto3" json:"index_in_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -444,6 +448,20 @@ func (x *Event) GetValueDelta() []byte {
 	return nil
 }
 
+func (x *Event) GetCreateRevisionDistance() int64 {
+	if x != nil {
+		return x.CreateRevisionDistance
+	}
+	return 0
+}
+
+func (x *Event) GetIndexInRevision() int32 {
+	if x != nil {
+		return x.IndexInRevision
+	}
+	return 0
+}
+
 // ChangeFile is the content of one file of an archive.
 type ChangeFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -499,6 +517,129 @@ func (x *ChangeFile) GetState() []byte {
 	return nil
 }
 
+// BlockList is the last section of a table. It describes the others, in their order.
+type BlockList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Blocks        []*Block               `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockList) Reset() {
+	*x = BlockList{}
+	mi := &file_api_archivepb_archive_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockList) ProtoMessage() {}
+
+func (x *BlockList) ProtoReflect() protoreflect.Message {
+	mi := &file_api_archivepb_archive_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockList.ProtoReflect.Descriptor instead.
+func (*BlockList) Descriptor() ([]byte, []int) {
+	return file_api_archivepb_archive_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *BlockList) GetBlocks() []*Block {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+type Block struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The size and the XXH3 of the stored bytes.
+	SizeBytes int64  `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Checksum  uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	FirstKey  []byte `protobuf:"bytes,3,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
+	LastKey   []byte `protobuf:"bytes,4,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	// The sorted, distinct low 16 bits of the XXH3 of each part of a key between two slashes.
+	ComponentHashes []uint32 `protobuf:"varint,5,rep,packed,name=component_hashes,json=componentHashes,proto3" json:"component_hashes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Block) Reset() {
+	*x = Block{}
+	mi := &file_api_archivepb_archive_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Block) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Block) ProtoMessage() {}
+
+func (x *Block) ProtoReflect() protoreflect.Message {
+	mi := &file_api_archivepb_archive_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Block.ProtoReflect.Descriptor instead.
+func (*Block) Descriptor() ([]byte, []int) {
+	return file_api_archivepb_archive_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Block) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *Block) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *Block) GetFirstKey() []byte {
+	if x != nil {
+		return x.FirstKey
+	}
+	return nil
+}
+
+func (x *Block) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
+	}
+	return nil
+}
+
+func (x *Block) GetComponentHashes() []uint32 {
+	if x != nil {
+		return x.ComponentHashes
+	}
+	return nil
+}
+
 var File_api_archivepb_archive_proto protoreflect.FileDescriptor
 
 const file_api_archivepb_archive_proto_rawDesc = "" +
@@ -528,21 +669,33 @@ const file_api_archivepb_archive_proto_rawDesc = "" +
 	"\x04page\x18\x02 \x01(\fR\x04page\x12;\n" +
 	"\x04next\x18\x03 \x01(\v2'.revstore.archive.v1.ReadChangesRequestR\x04next\":\n" +
 	"\x04Page\x122\n" +
-	"\x06events\x18\x01 \x03(\v2\x1a.revstore.archive.v1.EventR\x06events\"\xf6\x01\n" +
+	"\x06events\x18\x01 \x03(\v2\x1a.revstore.archive.v1.EventR\x06events\"\xdc\x02\n" +
 	"\x05Event\x12#\n" +
-	"\rrevision_step\x18\x01 \x01(\x03R\frevisionStep\x12*\n" +
-	"\x11commit_nanos_step\x18\x02 \x01(\x03R\x0fcommitNanosStep\x12#\n" +
+	"\rrevision_step\x18\x01 \x01(\x12R\frevisionStep\x12*\n" +
+	"\x11commit_nanos_step\x18\x02 \x01(\x12R\x0fcommitNanosStep\x12#\n" +
 	"\rrestored_from\x18\x03 \x01(\x03R\frestoredFrom\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\fR\x03key\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x03R\aversion\x12\x14\n" +
 	"\x05lease\x18\x06 \x01(\x03R\x05lease\x12\x14\n" +
 	"\x05value\x18\a \x01(\fR\x05value\x12\x1f\n" +
 	"\vvalue_delta\x18\b \x01(\fR\n" +
-	"valueDelta\"8\n" +
+	"valueDelta\x128\n" +
+	"\x18create_revision_distance\x18\t \x01(\x03R\x16createRevisionDistance\x12*\n" +
+	"\x11index_in_revision\x18\n" +
+	" \x01(\x05R\x0findexInRevision\"8\n" +
 	"\n" +
 	"ChangeFile\x12\x14\n" +
 	"\x05pages\x18\x01 \x03(\fR\x05pages\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state2\xb9\x01\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"?\n" +
+	"\tBlockList\x122\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x1a.revstore.archive.v1.BlockR\x06blocks\"\xa5\x01\n" +
+	"\x05Block\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x01 \x01(\x03R\tsizeBytes\x12\x1a\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12\x1b\n" +
+	"\tfirst_key\x18\x03 \x01(\fR\bfirstKey\x12\x19\n" +
+	"\blast_key\x18\x04 \x01(\fR\alastKey\x12)\n" +
+	"\x10component_hashes\x18\x05 \x03(\rR\x0fcomponentHashes2\xb9\x01\n" +
 	"\aArchive\x12L\n" +
 	"\bGetPoint\x12$.revstore.archive.v1.GetPointRequest\x1a\x1a.revstore.archive.v1.Point\x12`\n" +
 	"\vReadChanges\x12'.revstore.archive.v1.ReadChangesRequest\x1a(.revstore.archive.v1.ReadChangesResponseB0Z.github.com/voskar-cloud/revstore/api/archivepbb\x06proto3"
@@ -559,7 +712,7 @@ func file_api_archivepb_archive_proto_rawDescGZIP() []byte {
 	return file_api_archivepb_archive_proto_rawDescData
 }
 
-var file_api_archivepb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_archivepb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_archivepb_archive_proto_goTypes = []any{
 	(*GetPointRequest)(nil),     // 0: revstore.archive.v1.GetPointRequest
 	(*Point)(nil),               // 1: revstore.archive.v1.Point
@@ -568,19 +721,22 @@ var file_api_archivepb_archive_proto_goTypes = []any{
 	(*Page)(nil),                // 4: revstore.archive.v1.Page
 	(*Event)(nil),               // 5: revstore.archive.v1.Event
 	(*ChangeFile)(nil),          // 6: revstore.archive.v1.ChangeFile
+	(*BlockList)(nil),           // 7: revstore.archive.v1.BlockList
+	(*Block)(nil),               // 8: revstore.archive.v1.Block
 }
 var file_api_archivepb_archive_proto_depIdxs = []int32{
 	2, // 0: revstore.archive.v1.ReadChangesResponse.next:type_name -> revstore.archive.v1.ReadChangesRequest
 	5, // 1: revstore.archive.v1.Page.events:type_name -> revstore.archive.v1.Event
-	0, // 2: revstore.archive.v1.Archive.GetPoint:input_type -> revstore.archive.v1.GetPointRequest
-	2, // 3: revstore.archive.v1.Archive.ReadChanges:input_type -> revstore.archive.v1.ReadChangesRequest
-	1, // 4: revstore.archive.v1.Archive.GetPoint:output_type -> revstore.archive.v1.Point
-	3, // 5: revstore.archive.v1.Archive.ReadChanges:output_type -> revstore.archive.v1.ReadChangesResponse
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	8, // 2: revstore.archive.v1.BlockList.blocks:type_name -> revstore.archive.v1.Block
+	0, // 3: revstore.archive.v1.Archive.GetPoint:input_type -> revstore.archive.v1.GetPointRequest
+	2, // 4: revstore.archive.v1.Archive.ReadChanges:input_type -> revstore.archive.v1.ReadChangesRequest
+	1, // 5: revstore.archive.v1.Archive.GetPoint:output_type -> revstore.archive.v1.Point
+	3, // 6: revstore.archive.v1.Archive.ReadChanges:output_type -> revstore.archive.v1.ReadChangesResponse
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_api_archivepb_archive_proto_init() }
@@ -594,7 +750,7 @@ func file_api_archivepb_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_archivepb_archive_proto_rawDesc), len(file_api_archivepb_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -146,12 +146,17 @@ func (a Archive) readContent(ctx context.Context, file File) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	content, err := a.decryptContent(stored)
+	return content, a.wrapError(file.Key, err)
+}
+
+func (a Archive) decryptContent(stored []byte) ([]byte, error) {
 	content := bytes.NewBuffer(make([]byte, 0, len(stored)+bytes.MinRead))
 	reader, err := a.Identities.NewReader(bytes.NewReader(stored))
 	if err == nil {
 		_, err = io.Copy(content, reader)
 	}
-	return content.Bytes(), a.wrapError(file.Key, err)
+	return content.Bytes(), err
 }
 
 func (a Archive) reportProgress(activity string, doneCount, totalCount int) {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
@@ -32,8 +34,10 @@ const (
 	takeoverIntervalCount = 3
 	// An archiver compares its last point with the archive's after each checkIntervalCount intervals.
 	checkIntervalCount = 30
-	errorLogInterval   = 10 * time.Second
-	markerContent      = "This is an archive of revstore. \"revctl archive status\" describes it.\n"
+	// shutdownTimeout bounds the upload of the last table.
+	shutdownTimeout  = 5 * time.Second
+	errorLogInterval = 10 * time.Second
+	markerContent    = "This is an archive of revstore. \"revctl archive status\" describes it.\n"
 )
 
 var (
@@ -58,14 +62,17 @@ func (e *ForeignClusterError) Error() string {
 
 // Config configures Run.
 type Config struct {
-	Store  objectstore.Store
-	Client archivepb.ArchiveClient
+	Store     objectstore.Store
+	Client    archivepb.ArchiveClient
+	KeyClient pb.KVClient
 	// StartBackup begins the transfer of a backup. abortTransfer is called also after its end.
 	StartBackup func(ctx context.Context) (content io.Reader, abortTransfer func())
 	Recipients  encryption.Recipients
 	// Interval separates points, Retention is how long they stay restorable, and CallTimeout bounds each call of
 	// Client.
 	Interval, Retention, CallTimeout time.Duration
+	// SpanPointCount is the most points that share a table. Zero selects the default.
+	SpanPointCount int
 	// ReplacedClusterID is another cluster whose archive this one may continue, or zero.
 	ReplacedClusterID uint64
 	Logger            *slog.Logger
@@ -85,6 +92,9 @@ type archiver struct {
 	// upload is the next base, or nil. No periodic one starts before nextUploadTime.
 	upload         *baseUpload
 	nextUploadTime time.Time
+	// purgeCount is the number of the last purge request that this archiver has seen.
+	purgeCount int64
+	indexer    *indexer
 	// deletionLimits holds the newest sequence below which everything can be deleted.
 	deletionLimits chan int64
 
@@ -110,6 +120,11 @@ func Run(ctx context.Context, config Config) error {
 		}),
 	}
 	runCtx, cancel := context.WithCancel(ctx)
+	indexerCtx, stopIndexer := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopIndexer()
+	context.AfterFunc(runCtx, func() { time.AfterFunc(shutdownTimeout, stopIndexer) })
+	a.indexer = &indexer{archiver: a, ctx: indexerCtx}
+	a.indexer.builders.SetLimit(tableConcurrency)
 	var deleter sync.WaitGroup
 	deleter.Go(func() { a.runDeletions(runCtx) })
 	err := a.checkConditionalWrites(runCtx)
@@ -121,6 +136,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	cancel()
 	deleter.Wait()
+	a.indexer.flushSpan()
 	a.discardUpload(ctx)
 	if ctx.Err() != nil {
 		return nil
@@ -148,6 +164,9 @@ func (a *archiver) checkConditionalWrites(ctx context.Context) error {
 
 // loadStatus adopts what other archivers have written.
 func (a *archiver) loadStatus(ctx context.Context) error {
+	if err := a.checkPurges(ctx); err != nil {
+		return err
+	}
 	newest, err := a.reader.readNewest(ctx)
 	if errors.Is(err, ErrEmpty) {
 		a.discardUpload(ctx)
@@ -210,7 +229,7 @@ func (a *archiver) archivePoints(ctx context.Context) error {
 		startTime := time.Now()
 		err := a.archivePoint(ctx)
 		if err == nil && count%checkIntervalCount == 0 {
-			err = a.checkNewest(ctx)
+			err = cmp.Or(a.checkNewest(ctx), a.checkPurges(ctx))
 		}
 		_, isForeign := errors.AsType[*ForeignClusterError](err)
 		switch {
@@ -251,6 +270,7 @@ func (a *archiver) checkNewest(ctx context.Context) error {
 // waitForTakeover returns once the other archiver has stopped writing points.
 func (a *archiver) waitForTakeover(ctx context.Context) {
 	a.Logger.Debug("another archiver is active")
+	a.indexer.finishSpan()
 	for seenSequence := int64(0); ctx.Err() == nil; _ = sleep(ctx, takeoverIntervalCount*a.Interval) {
 		if err := a.loadStatus(ctx); err != nil {
 			a.recordFailure(ctx, "cannot read the archive", err)
@@ -291,6 +311,9 @@ func (a *archiver) archivePoint(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if base != nil && a.isPurging(base) {
+		a.indexer.flushSpan() // No table of purged events may follow their deletion.
+	}
 	point, err := a.getPoint(ctx)
 	if err != nil {
 		return err
@@ -318,21 +341,16 @@ func (a *archiver) archivePoint(ctx context.Context) error {
 		err = a.commitManifest(ctx, manifest)
 	}
 	if err != nil {
+		a.indexer.discardPoint()
 		if ctx.Err() == nil { // Otherwise the manifest may exist.
 			a.deleteFiles(ctx, manifest.Changes)
 		}
 		return err
 	}
+	a.indexer.commitPoint(manifest, archivedRevision)
 	if base != nil {
-		a.Logger.Info(
-			"archived a base",
-			"point",
-			manifest.Sequence,
-			"revision",
-			base.Revision,
-			"bytes",
-			base.GetSizeBytes(),
-		)
+		a.Logger.Info("archived a base",
+			"point", manifest.Sequence, "revision", base.Revision, "bytes", base.GetSizeBytes())
 		a.status.Bases, a.upload = append(a.status.Bases, manifest), nil
 	}
 	a.hasGap, a.lastHash = false, point.Hash
@@ -365,7 +383,9 @@ func (a *archiver) newManifest(point *archivepb.Point, base *Base) *Manifest {
 		manifest.BaseSequence, manifest.ChangeBytes = previous.BaseSequence, previous.ChangeBytes
 		return manifest
 	}
-	base.PreviousSequence = previous.BaseSequence
+	if base.PreviousSequence = previous.BaseSequence; a.isPurging(base) {
+		manifest.OldestSequence = manifest.Sequence
+	}
 	if a.hasGap {
 		base.GapStartTime = previous.Time
 	}
@@ -374,10 +394,11 @@ func (a *archiver) newManifest(point *archivepb.Point, base *Base) *Manifest {
 
 // commitManifest fails only with errConflict, or when ctx ends. It repeats an attempt whose outcome is unknown.
 func (a *archiver) commitManifest(ctx context.Context, manifest *Manifest) error {
-	content, err := encodeManifest(manifest)
+	content, checksum, err := encodeChecksummed(manifest)
 	if err != nil {
 		return err
 	}
+	manifest.Checksum = checksum
 	key := formatManifestKey(manifest.Sequence)
 	createOrCompare := func() error {
 		ctx, cancel := limitRequest(ctx, int64(len(content)))

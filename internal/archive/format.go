@@ -8,16 +8,20 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 )
 
 const (
-	formatVersion     = 1
+	formatVersion     = 2
 	markerKey         = "revstore-archive"
 	manifestDirectory = "manifests"
 	dataDirectory     = "data"
+	indexDirectory    = "index"
+	purgeDirectory    = "purges"
+	purgeContent      = "Everything before the next base is to be deleted.\n"
 	// The keys of manifests count down from maxSequence, so that the first one in a list is the newest.
 	maxSequence           = 999_999_999_999
 	sequencesPerDirectory = 10_000
@@ -65,7 +69,13 @@ type Base struct {
 	Recipients []string `json:"recipients,omitempty"`
 	// Parts form the backup in this order.
 	Parts []File `json:"parts"`
+	// Keys have the live keys in ascending order, each as of some revision from Revision to that of the point.
+	Keys []Table `json:"keys"`
+	// PurgeCount is the number of purge requests that preceded the backup.
+	PurgeCount int64 `json:"purge_count,omitempty"`
 }
+
+func (b *Base) listFiles() []File { return slices.Concat(b.Parts, listTableFiles(b.Keys)) }
 
 // File describes an object as it is stored.
 type File struct {
@@ -96,10 +106,15 @@ func newDataKey(sequence int64) string {
 	return formatNumberedKey(dataDirectory, sequence) + "-" + rand.Text()
 }
 
-// parseManifestKey and parseDataKey return false for a key that no archiver has written.
-func parseManifestKey(key string) (sequence int64, isValid bool) {
+// parseNumberedKey and the other parsers return false for a key that no archiver has written.
+func parseNumberedKey(directory, key string) (number int64, isValid bool) {
 	number, err := strconv.ParseInt(path.Base(key), 10, 64)
-	return maxSequence - number, err == nil && key == formatNumberedKey(manifestDirectory, number)
+	return number, err == nil && key == formatNumberedKey(directory, number)
+}
+
+func parseManifestKey(key string) (sequence int64, isValid bool) {
+	number, isValid := parseNumberedKey(manifestDirectory, key)
+	return maxSequence - number, isValid
 }
 
 func parseDataKey(key string) (sequence int64, isValid bool) {
@@ -108,21 +123,29 @@ func parseDataKey(key string) (sequence int64, isValid bool) {
 	return sequence, err == nil && key == formatNumberedKey(dataDirectory, sequence)+"-"+suffix
 }
 
-// encodeManifest also sets manifest.Checksum.
-func encodeManifest(manifest *Manifest) ([]byte, error) {
-	payload, err := json.Marshal(manifest)
-	manifest.Checksum = computeChecksum(payload)
-	return fmt.Appendf(payload, "\n%s\n", manifest.Checksum), err
+// encodeChecksummed returns a line of JSON, and a line with its checksum.
+func encodeChecksummed(value any) (content []byte, checksum string, _ error) {
+	payload, err := json.Marshal(value)
+	checksum = computeChecksum(payload)
+	return fmt.Appendf(payload, "\n%s\n", checksum), checksum, err
+}
+
+func decodeChecksummed(content []byte) (payload []byte, checksum string, _ error) {
+	payload, checksumLine, _ := bytes.Cut(content, []byte("\n"))
+	if checksum = computeChecksum(payload); string(checksumLine) != checksum+"\n" {
+		return nil, "", fmt.Errorf("%w: SHA-256 mismatch", ErrDamaged)
+	}
+	return payload, checksum, nil
 }
 
 func decodeManifest(content []byte, expectedSequence int64) (*Manifest, error) {
-	payload, checksum, _ := bytes.Cut(content, []byte("\n"))
-	manifest := &Manifest{Checksum: computeChecksum(payload)}
-	if string(checksum) != manifest.Checksum+"\n" {
-		return nil, fmt.Errorf("%w: SHA-256 mismatch", ErrDamaged)
+	payload, checksum, err := decodeChecksummed(content)
+	if err != nil {
+		return nil, err
 	}
+	manifest := &Manifest{Checksum: checksum}
 	// A later version may change the types of other fields, so the version is checked before the error.
-	err := json.Unmarshal(payload, manifest)
+	err = json.Unmarshal(payload, manifest)
 	switch {
 	case manifest.FormatVersion != formatVersion:
 		return nil, fmt.Errorf(

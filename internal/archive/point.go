@@ -13,6 +13,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/archivepb"
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/changepage"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
@@ -55,19 +56,28 @@ func (a Archive) findManifest(ctx context.Context, newest *Manifest, at time.Tim
 	if at.Sub(newest.Time) > time.Millisecond {
 		return nil, fmt.Errorf("%s ends before that time, at %s", a.Store, historypb.FormatTime(newest.Time))
 	}
-	found := newest
-	for low := newest.OldestSequence; low < found.Sequence; {
-		middle, err := a.readManifest(ctx, low+(found.Sequence-low)/2)
-		if err != nil {
+	return searchManifests(ctx, a.readManifest, newest.OldestSequence, newest,
+		func(manifest *Manifest) bool { return !manifest.Time.Before(at) })
+}
+
+// searchManifests returns the first manifest from firstSequence on that is reached, or else last. Those after a reached
+// one must be reached too.
+func searchManifests(
+	ctx context.Context, readManifest func(context.Context, int64) (*Manifest, error),
+	firstSequence int64, last *Manifest, isReached func(*Manifest) bool,
+) (*Manifest, error) {
+	for firstSequence < last.Sequence {
+		middle, err := readManifest(ctx, firstSequence+(last.Sequence-firstSequence)/2)
+		switch {
+		case err != nil:
 			return nil, err
-		}
-		if middle.Time.Before(at) {
-			low = middle.Sequence + 1
-		} else {
-			found = middle
+		case isReached(middle):
+			last = middle
+		default:
+			firstSequence = middle.Sequence + 1
 		}
 	}
-	return found, nil
+	return last, nil
 }
 
 func (p *Point) listFiles(ctx context.Context) error {
@@ -187,8 +197,10 @@ func (p *Point) copyNewestAccess(ctx context.Context, state []byte) ([]byte, err
 
 // changeFile is a decoded archivepb.ChangeFile.
 type changeFile struct {
-	events []event
+	events []changepage.Event
 	state  []byte
+	// sizeBytes is the size of the message.
+	sizeBytes int
 }
 
 // decoder is shared. NewReader fails only for invalid options.
@@ -203,11 +215,8 @@ func (a Archive) readChanges(ctx context.Context, file File) (decoded changeFile
 	if content, err = decoder.DecodeAll(content, nil); err == nil {
 		err = proto.Unmarshal(content, &message)
 	}
-	decoded.state = message.State
-	for _, page := range message.Pages {
-		if err == nil {
-			decoded.events, err = decodePage(decoded.events, page)
-		}
+	if decoded.state, decoded.sizeBytes = message.State, len(content); err == nil {
+		decoded.events, err = decodePages(message.Pages)
 	}
 	return decoded, a.wrapError(file.Key, err)
 }

@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/voskar-cloud/revstore/api/archivepb"
+	"github.com/voskar-cloud/revstore/internal/changepage"
 	"github.com/voskar-cloud/revstore/internal/delta"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -18,52 +16,30 @@ const (
 	maxValueBytes = 64 << 20
 )
 
-// event is an archivepb.Event with its steps resolved.
-type event struct {
-	*archivepb.Event
-	header kv.RevisionHeader
-	// builtValue is the result of buildValue for the version at builtRevision, unless it is nil.
-	builtValue    []byte
-	builtRevision kv.Revision
-}
-
-func decodePage(events []event, encoded []byte) ([]event, error) {
-	var (
-		page   archivepb.Page
-		header kv.RevisionHeader
-	)
-	err := proto.Unmarshal(encoded, &page)
-	for _, message := range page.Events {
-		header.Revision += kv.Revision(message.RevisionStep)
-		header.CommitUnixNanos += message.CommitNanosStep
-		header.RestoredFrom = kv.Revision(message.RestoredFrom)
-		events = append(events, event{Event: message, header: header})
+// buildValue returns the value of event, whose key had previousValue.
+func buildValue(event *changepage.Event, previousValue []byte) ([]byte, error) {
+	if !event.IsDelta {
+		return event.Payload, nil
 	}
-	return events, err
-}
-
-// buildValue returns the value that follows previous.
-func (e *event) buildValue(previous *kv.KeyValue) ([]byte, error) {
-	switch {
-	case len(e.ValueDelta) == 0:
-		return e.Value, nil
-	case e.builtValue != nil && e.builtRevision == previous.ModRevision:
-		return e.builtValue, nil
-	}
-	sizeBytes, err := delta.GetTargetSize(e.ValueDelta, maxValueBytes)
+	sizeBytes, err := delta.GetTargetSize(event.Payload, maxValueBytes)
 	if err != nil {
 		return nil, err
 	}
 	value := make([]byte, sizeBytes)
-	if err := delta.Apply(value, previous.Value, e.ValueDelta); err != nil {
-		return nil, err
-	}
-	e.builtValue, e.builtRevision = value, previous.ModRevision
-	return value, nil
+	return value, delta.Apply(value, previousValue, event.Payload)
 }
 
-func (e *event) followsVersion(previous *kv.KeyValue) bool {
-	return e.Version == previous.Version+1 || e.Version == 0 && previous.Exists()
+func checkSuccession(event *changepage.Event, previousVersion int64) error {
+	if event.Version != previousVersion+1 && (event.Version != 0 || previousVersion == 0) {
+		return fmt.Errorf("%w: version %d of a key follows version %d", ErrDamaged, event.Version, previousVersion)
+	}
+	return nil
+}
+
+// prediction is the value of an event if its key's previous version is that of previousRevision.
+type prediction struct {
+	value            []byte
+	previousRevision kv.Revision
 }
 
 // replayer appends events to an engine. It needs no rule of the state machine, so an archive outlives those.
@@ -73,6 +49,8 @@ type replayer struct {
 	baseRevision, revision kv.Revision
 	// buildsValues is false while the events are mostly deltas, which the engine can store without their values.
 	buildsValues bool
+	// predictions belong to the events of the last prefetchKeys.
+	predictions [eventsPerPrefetch]prediction
 }
 
 func newReplayer(engine storage.Engine) *replayer {
@@ -80,32 +58,32 @@ func newReplayer(engine storage.Engine) *replayer {
 }
 
 // appendEvents skips the events that the backup has.
-func (r *replayer) appendEvents(events []event) error {
-	for len(events) > 0 && events[0].header.Revision <= r.baseRevision {
+func (r *replayer) appendEvents(events []changepage.Event) error {
+	for len(events) > 0 && events[0].Revision <= r.baseRevision {
 		events = events[1:]
 	}
 	for chunk := range slices.Chunk(events, eventsPerPrefetch) {
-		if chunk[0].header.Revision != r.revision {
+		if chunk[0].Revision != r.revision {
 			if err := r.engine.Publish(); err != nil {
 				return err
 			}
 		}
 		r.prefetchKeys(chunk)
 		for index := range chunk {
-			if err := r.appendEvent(&chunk[index]); err != nil {
-				return fmt.Errorf("revision %d: %w", chunk[index].header.Revision, err)
+			if err := r.appendEvent(&chunk[index], r.predictions[index]); err != nil {
+				return fmt.Errorf("revision %d: %w", chunk[index].Revision, err)
 			}
-			chunk[index].builtValue = nil
+			r.predictions[index] = prediction{}
 		}
 	}
 	return nil
 }
 
 // prefetchKeys lets the engine load, build and encode the values of events in parallel.
-func (r *replayer) prefetchKeys(events []event) {
+func (r *replayer) prefetchKeys(events []changepage.Event) {
 	keys, wholeCount := make([][]byte, len(events)), 0
 	for index := range events {
-		if keys[index] = events[index].Key; len(events[index].Value) > 0 {
+		if keys[index] = events[index].Key; !events[index].IsDelta && len(events[index].Payload) > 0 {
 			wholeCount++
 		}
 	}
@@ -114,43 +92,50 @@ func (r *replayer) prefetchKeys(events []event) {
 		return
 	}
 	predictPut := func(index int, current *kv.KeyValue) (value, valueDelta []byte) {
-		if next := &events[index]; next.Version == current.Version+1 {
-			value, _ = next.buildValue(current) // appendEvent reports the error.
-			valueDelta = next.ValueDelta
+		next := &events[index]
+		if next.Version != current.Version+1 {
+			return nil, nil
+		}
+		value, err := buildValue(next, current.Value)
+		if err != nil {
+			return nil, nil // appendEvent reports it.
+		}
+		if r.predictions[index] = (prediction{value, current.ModRevision}); next.IsDelta {
+			valueDelta = next.Payload
 		}
 		return value, valueDelta
 	}
 	r.engine.Prefetch(storage.PrefetchQuery{Keys: keys, WithValues: true, PredictPut: predictPut})
 }
 
-func (r *replayer) appendEvent(next *event) (err error) {
-	if next.header.Revision != r.revision {
-		if next.header.Revision != r.revision+1 {
+func (r *replayer) appendEvent(next *changepage.Event, predicted prediction) (err error) {
+	if next.Revision != r.revision {
+		if next.Revision != r.revision+1 {
 			return fmt.Errorf("%w: it follows revision %d", ErrDamaged, r.revision)
 		}
 		r.revision++
-		if err := r.engine.BeginRevision(next.header); err != nil {
+		if err := r.engine.BeginRevision(next.RevisionHeader); err != nil {
 			return err
 		}
 	}
-	appended := kv.Event{Current: kv.KeyValue{Key: next.Key, ModRevision: r.revision}, Delta: next.ValueDelta}
-	needsValues := next.Version != 0 && (r.buildsValues || len(next.ValueDelta) == 0)
-	appended.Previous, err = r.engine.Get(next.Key, r.revision, needsValues)
-	if err != nil {
+	appended := kv.Event{Current: kv.KeyValue{
+		Key: next.Key, ModRevision: r.revision, CreateRevision: next.CreateRevision, Version: next.Version,
+		Lease: next.Lease,
+	}}
+	if next.IsDelta {
+		appended.Delta = next.Payload
+	}
+	needsValues := next.Version != 0 && (r.buildsValues || !next.IsDelta)
+	if appended.Previous, err = r.engine.Get(next.Key, r.revision, needsValues); err != nil {
 		return err
 	}
-	current, previous := &appended.Current, &appended.Previous
-	if !next.followsVersion(previous) {
-		return fmt.Errorf("%w: version %d of a key follows version %d", ErrDamaged, next.Version, previous.Version)
+	if err := checkSuccession(next, appended.Previous.Version); err != nil {
+		return err
 	}
-	if next.Version != 0 {
-		current.Version, current.Lease, current.CreateRevision = next.Version, kv.LeaseID(next.Lease), r.revision
-		if previous.Exists() {
-			current.CreateRevision = previous.CreateRevision
-		}
-	}
-	if needsValues {
-		if current.Value, err = next.buildValue(previous); err != nil {
+	if predicted.value != nil && predicted.previousRevision == appended.Previous.ModRevision {
+		appended.Current.Value = predicted.value
+	} else if needsValues {
+		if appended.Current.Value, err = buildValue(next, appended.Previous.Value); err != nil {
 			return err
 		}
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/voskar-cloud/revstore/api/archivepb"
+	"github.com/voskar-cloud/revstore/internal/changepage"
 	"github.com/voskar-cloud/revstore/internal/delta"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/memory"
@@ -16,20 +16,20 @@ import (
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
-func newPut(revision kv.Revision, key string, version int64, value []byte) event {
-	return event{
-		Event:  &archivepb.Event{Key: []byte(key), Version: version, Value: value},
-		header: kv.RevisionHeader{Revision: revision},
+func newPut(revision kv.Revision, key string, version int64, value []byte) changepage.Event {
+	return changepage.Event{
+		RevisionHeader: kv.RevisionHeader{Revision: revision},
+		Key:            []byte(key), Version: version, CreateRevision: 2, Payload: value,
 	}
 }
 
 func TestEventThatDoesNotContinueTheStoreIsRefused(t *testing.T) {
-	for name, next := range map[string]event{
+	for name, next := range map[string]changepage.Event{
 		"skipped revision":       newPut(4, "key", 2, nil),
 		"skipped version":        newPut(3, "key", 3, nil),
 		"deletion of absent key": newPut(3, "other", 0, nil),
 	} {
-		err := newReplayer(memory.New()).appendEvents([]event{newPut(2, "key", 1, nil), next})
+		err := newReplayer(memory.New()).appendEvents([]changepage.Event{newPut(2, "key", 1, nil), next})
 		require.ErrorIs(t, err, ErrDamaged, name)
 	}
 }
@@ -44,7 +44,7 @@ func BenchmarkReplay(b *testing.B) {
 	template := fmt.Append(nil, random.Perm(540))
 	values, versions := make([][]byte, keyCount), make([]int64, keyCount)
 	var deltas delta.Encoder
-	buildEvent := func(index int) event {
+	buildEvent := func(index int) changepage.Event {
 		previous := values[index]
 		values[index] = slices.Clone(template)
 		copy(values[index], fmt.Sprintf("%020d%020d", index, index*7919))
@@ -58,14 +58,14 @@ func BenchmarkReplay(b *testing.B) {
 			values[index],
 		)
 		if previous != nil && versions[index]%16 != 1 {
-			next.Value, next.ValueDelta = nil, deltas.Encode(nil, previous, values[index])
+			next.IsDelta, next.Payload = true, deltas.Encode(nil, previous, values[index])
 		}
 		return next
 	}
 	for index := range keyCount {
-		require.NoError(b, replay.appendEvents([]event{buildEvent(index)}))
+		require.NoError(b, replay.appendEvents([]changepage.Event{buildEvent(index)}))
 	}
-	events := make([]event, b.N)
+	events := make([]changepage.Event, b.N)
 	for index := range events {
 		events[index] = buildEvent(random.IntN(keyCount))
 	}

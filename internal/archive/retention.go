@@ -37,6 +37,7 @@ func (a *archiver) runDeletions(ctx context.Context) {
 			continue
 		}
 		err := errors.Join(
+			a.deleteBelow(ctx, limit, indexDirectory, "", parseIndexKey),
 			a.deleteBelow(ctx, limit, dataDirectory, "", parseDataKey),
 			a.deleteBelow(ctx, limit, manifestDirectory, formatManifestKey(limit), parseManifestKey))
 		if err == nil {

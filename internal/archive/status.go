@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"errors"
-	"slices"
 )
 
 // maxReportedErrorCount ends a verification.
@@ -25,8 +24,8 @@ func (a Archive) GetStatus(ctx context.Context) (status Status, err error) {
 	return status, err
 }
 
-// GetSizeBytes returns the stored size of the backup.
-func (b *Base) GetSizeBytes() int64 { return sumSizes(b.Parts) }
+// GetSizeBytes returns the stored size of the backup and the keys.
+func (b *Base) GetSizeBytes() int64 { return sumSizes(b.listFiles()) }
 
 // Verification counts what VerifyFiles has read.
 type Verification struct {
@@ -34,51 +33,88 @@ type Verification struct {
 	SizeBytes int64
 }
 
-// VerifyFiles checks the chain of manifests, and the checksum of every file that a retained point needs. With
-// Identities, it also decrypts each. Its error names the first files that fail.
-func (a Archive) VerifyFiles(ctx context.Context, status Status) (result Verification, _ error) {
-	readFile := a.readStored
-	if len(a.Identities) > 0 {
-		readFile = a.readContent
+// verifier checks files in batches, and collects their errors.
+type verifier struct {
+	Archive
+	Verification
+	pending []func(context.Context) error
+	errs    []error
+}
+
+// VerifyFiles checks the chain of manifests, the indexes, and the checksum of every file that they list. With
+// Identities, it also decrypts each file, or the block list of a table. Its error names the first files that fail.
+func (a Archive) VerifyFiles(ctx context.Context, status Status) (Verification, error) {
+	v, firstSequence := &verifier{Archive: a}, status.Bases[0].Base.FirstSequence
+	spans, err := a.listSpans(ctx, firstSequence, status.Newest.Sequence)
+	if err != nil {
+		return v.Verification, err
 	}
-	var (
-		files []File
-		errs  []error
-	)
-	verifyPending := func() {
-		verifyFile := func(ctx context.Context, index int) (fileErr, _ error) {
-			_, fileErr = readFile(ctx, files[index])
-			return fileErr, nil
-		}
-		for fileErr, err := range loadInOrder(ctx, len(files), fileConcurrency, verifyFile) {
-			if err = errors.Join(fileErr, err); err != nil {
-				errs = append(errs, err)
-			}
-		}
-		result.FileCount, result.SizeBytes, files = result.FileCount+len(files), result.SizeBytes+sumSizes(files), nil
-	}
-	firstSequence := status.Bases[0].Base.FirstSequence
 	for manifest, err := range a.readChain(ctx, firstSequence, status.Newest) {
 		if err != nil {
-			errs = append(errs, err)
+			v.errs = append(v.errs, err)
 			break
 		}
-		files = append(files, manifest.Changes...)
+		v.addFiles(manifest.Changes)
 		if manifest.Base != nil {
-			files = slices.Concat(files, manifest.Base.Parts)
+			v.addFiles(manifest.Base.Parts)
+			v.addTables(manifest.Base.Keys)
 		}
-		if len(files) >= manifestConcurrency {
-			verifyPending()
-			a.reportProgress(
-				"Verified points",
-				int(manifest.Sequence-firstSequence),
-				int(status.Newest.Sequence-firstSequence),
-			)
+		if len(spans) > 0 && spans[0].lastSequence == manifest.Sequence {
+			tables, err := a.readIndex(ctx, spans[0])
+			if spans = spans[1:]; err != nil {
+				v.errs = append(v.errs, err)
+			}
+			v.addTables(tables)
 		}
-		if len(errs) >= maxReportedErrorCount {
+		if len(v.pending) >= manifestConcurrency {
+			v.verifyPending(ctx)
+			a.reportProgress("Verified points", int(manifest.Sequence-firstSequence),
+				int(status.Newest.Sequence-firstSequence))
+		}
+		if len(v.errs) >= maxReportedErrorCount {
 			break
 		}
 	}
-	verifyPending()
-	return result, errors.Join(errs[:min(len(errs), maxReportedErrorCount)]...)
+	v.verifyPending(ctx)
+	return v.Verification, errors.Join(v.errs[:min(len(v.errs), maxReportedErrorCount)]...)
+}
+
+func (v *verifier) addCheck(file File, check func(context.Context) error) {
+	v.FileCount, v.SizeBytes, v.pending = v.FileCount+1, v.SizeBytes+file.SizeBytes, append(v.pending, check)
+}
+
+func (v *verifier) addFiles(files []File) {
+	readFile := v.readStored
+	if len(v.Identities) > 0 {
+		readFile = v.readContent
+	}
+	for _, file := range files {
+		v.addCheck(file, func(ctx context.Context) error {
+			_, err := readFile(ctx, file)
+			return err
+		})
+	}
+}
+
+func (v *verifier) addTables(tables []Table) {
+	for _, table := range tables {
+		v.addCheck(table.File, func(ctx context.Context) error {
+			_, err := v.readStored(ctx, table.File)
+			if err == nil && len(v.Identities) > 0 {
+				_, _, err = v.readBlockList(ctx, &table)
+			}
+			return err
+		})
+	}
+}
+
+func (v *verifier) verifyPending(ctx context.Context) {
+	pending := v.pending
+	runCheck := func(ctx context.Context, index int) (checkErr, _ error) { return pending[index](ctx), nil }
+	for checkErr, err := range loadInOrder(ctx, len(pending), fileConcurrency, runCheck) {
+		if err = errors.Join(checkErr, err); err != nil {
+			v.errs = append(v.errs, err)
+		}
+	}
+	v.pending = nil
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/archivepb"
 	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/encryption"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -34,34 +35,49 @@ const (
 	maxUploadAttemptCount  = 3
 )
 
-// encoder is shared. NewWriter fails only for invalid options.
-var encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(partConcurrency))
+// The encoders are shared. NewWriter fails only for invalid options.
+var (
+	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(partConcurrency))
+	// The key scan of a base is one more writer of tables.
+	tableEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(tableConcurrency+1))
+)
+
+func encryptContent(output io.Writer, recipients encryption.Recipients, content []byte) error {
+	writer, err := recipients.NewWriter(output)
+	if err != nil {
+		return err
+	}
+	_, err = writer.Write(content)
+	return cmp.Or(err, writer.Close())
+}
 
 // uploadFile encrypts and stores content. After an error, the object of the result may exist.
-func (a *archiver) uploadFile(ctx context.Context, sequence int64, content []byte) (file File, err error) {
+func (a *archiver) uploadFile(ctx context.Context, sequence int64, content []byte) (File, error) {
 	stored := bytes.NewBuffer(make([]byte, 0, len(content)+len(content)/1024+bytes.MinRead))
-	writer, err := a.Recipients.NewWriter(stored)
-	if err != nil {
-		return file, err
+	if err := encryptContent(stored, a.Recipients, content); err != nil {
+		return File{}, err
 	}
-	if _, err := writer.Write(content); err != nil {
-		return file, err
-	}
-	if err := writer.Close(); err != nil {
-		return file, err
-	}
-	file = File{Key: newDataKey(sequence), SizeBytes: int64(stored.Len()), Checksum: computeChecksum(stored.Bytes())}
+	return a.uploadStored(ctx, sequence, stored.Bytes())
+}
+
+// uploadStored is uploadFile without the encryption.
+func (a *archiver) uploadStored(ctx context.Context, sequence int64, stored []byte) (File, error) {
+	file := File{Key: newDataKey(sequence), SizeBytes: int64(len(stored)), Checksum: computeChecksum(stored)}
+	return file, a.createObject(ctx, file.Key, stored)
+}
+
+// createObject is for a key that only an earlier attempt can have used.
+func (a *archiver) createObject(ctx context.Context, key string, content []byte) (err error) {
 	for range maxUploadAttemptCount {
-		requestCtx, cancel := limitRequest(ctx, file.SizeBytes*partConcurrency)
-		err = a.Store.CreateObject(requestCtx, file.Key, stored.Bytes())
+		requestCtx, cancel := limitRequest(ctx, int64(len(content))*partConcurrency)
+		err = a.Store.CreateObject(requestCtx, key, content)
 		cancel()
-		// Only an earlier attempt can have used the key.
 		if err == nil || errors.Is(err, fs.ErrExist) {
-			a.uploadedBytes.Add(float64(file.SizeBytes))
-			return file, nil
+			a.uploadedBytes.Add(float64(len(content)))
+			return nil
 		}
 	}
-	return file, err
+	return err
 }
 
 // fileUploads stores files concurrently, and keeps their order.
@@ -115,6 +131,7 @@ func (a *archiver) uploadChanges(ctx context.Context, point *archivepb.Point, ar
 			}
 			message.Pages, request = append(message.Pages, response.Page), response.Next
 			sizeBytes += len(response.Page)
+			a.indexer.addPage(response.Page)
 		}
 		if request == nil {
 			message.State = point.State
@@ -134,9 +151,13 @@ func (a *archiver) readPage(
 ) (*archivepb.ReadChangesResponse, error) {
 	response, err := callHedged(ctx, a.CallTimeout, a.Client.ReadChanges, request)
 	if err == nil && response.ClusterId != clusterID {
-		return nil, fmt.Errorf("the endpoints belong to two clusters, %x and %x", clusterID, response.ClusterId)
+		return nil, newTwoClustersError(clusterID, response.ClusterId)
 	}
 	return response, err
+}
+
+func newTwoClustersError(firstID, secondID uint64) error {
+	return fmt.Errorf("the endpoints belong to two clusters, %x and %x", firstID, secondID)
 }
 
 // baseUpload copies a backup in the background, while points continue.
@@ -150,20 +171,26 @@ type baseUpload struct {
 }
 
 func (a *archiver) startUpload(ctx context.Context) {
+	a.indexer.finishSpan() // The points from here on outlive the earlier ones.
 	ctx, cancel := context.WithCancel(ctx)
 	upload := &baseUpload{cancel: cancel, done: make(chan struct{})}
-	upload.base = Base{FirstSequence: a.getNextSequence(), Recipients: a.Recipients.ListKeys()}
+	upload.base = Base{
+		FirstSequence: a.getNextSequence(), Recipients: a.Recipients.ListKeys(),
+		PurgeCount: a.purgeCount,
+	}
 	a.upload = upload
 	go func() {
 		defer close(upload.done)
 		defer cancel()
-		upload.err = a.uploadBackup(ctx, upload)
+		if upload.err = a.uploadBackup(ctx, upload); upload.err == nil {
+			upload.err = a.uploadKeys(ctx, upload)
+		}
 	}()
 }
 
 func (a *archiver) startUploadIfDue(ctx context.Context, now time.Time) {
 	current := a.status.Bases[len(a.status.Bases)-1]
-	isDue := now.Sub(current.Time) >= min(maxBaseInterval, a.Retention) ||
+	isDue := now.Sub(current.Time) >= min(maxBaseInterval, a.Retention) || a.purgeCount > current.Base.PurgeCount ||
 		a.status.Newest.ChangeBytes >= max(minChangeBytes, changesPerBase*current.Base.GetSizeBytes())
 	if isDue && a.upload == nil && time.Now().After(a.nextUploadTime) {
 		a.startUpload(ctx)
@@ -209,7 +236,7 @@ func (a *archiver) discardUpload(ctx context.Context) {
 	if a.upload != nil {
 		a.upload.cancel()
 		<-a.upload.done
-		a.deleteFiles(ctx, a.upload.base.Parts)
+		a.deleteFiles(ctx, a.upload.base.listFiles())
 		a.upload = nil
 	}
 }

@@ -6,23 +6,19 @@ import (
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/archivepb"
 	"github.com/voskar-cloud/revstore/internal/auth"
+	"github.com/voskar-cloud/revstore/internal/changepage"
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc/lease"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
-const (
-	// changePageBytes is the size after which a page of ReadChanges ends.
-	// It bounds what an archiver gets in one round trip.
-	changePageBytes = 4 << 20
-	pageEventsField = 1
-)
+// changePageBytes is the size after which a page of ReadChanges ends. It bounds what an archiver gets in a round trip.
+const changePageBytes = 4 << 20
 
 // pointRequest is shared by the calls of CapturePoint that wait for the same Apply.
 type pointRequest struct {
@@ -83,40 +79,26 @@ func (s *Store) ReadChanges(request *archivepb.ReadChangesRequest) (*archivepb.R
 	case query.MinRevision > query.MaxRevision:
 		return response, nil
 	}
-	var (
-		previous kv.RevisionHeader
-		message  archivepb.Event
-	)
+	var writer changepage.Writer
 	err := view.ScanEvents(query, func(header *kv.RevisionHeader, event *kv.Event) bool {
 		current := &event.Current
-		message.RevisionStep = int64(header.Revision - previous.Revision)
-		message.CommitNanosStep, message.RestoredFrom = header.CommitUnixNanos-previous.CommitUnixNanos, int64(
-			header.RestoredFrom,
-		)
-		message.Key, message.Version, message.Lease = current.Key, current.Version, int64(current.Lease)
-		message.Value, message.ValueDelta, previous = current.Value, event.Delta, *header
-		if len(event.Delta) > 0 {
-			message.Value = nil
+		archived := changepage.Event{
+			RevisionHeader: *header, Key: current.Key, Payload: current.Value,
+			Version: current.Version, CreateRevision: current.CreateRevision, Lease: current.Lease,
 		}
-		response.Page = protowire.AppendTag(response.Page, pageEventsField, protowire.BytesType)
-		response.Page = protowire.AppendVarint(response.Page, uint64(proto.Size(&message)))
-		response.Page, _ = proto.MarshalOptions{
-			UseCachedSize: true,
-		}.MarshalAppend(
-			response.Page,
-			&message,
-		) // No field can fail.
-		if len(response.Page) >= changePageBytes {
+		if len(event.Delta) > 0 {
+			archived.Payload, archived.IsDelta = event.Delta, true
+		}
+		if writer.AppendEvent(&archived); len(writer.Page) >= changePageBytes {
 			response.Next = &archivepb.ReadChangesRequest{
-				MinRevision: int64(
-					header.Revision,
-				),
+				MinRevision: int64(header.Revision),
 				MaxRevision: request.MaxRevision,
 				AfterKey:    bytes.Clone(current.Key),
 			}
 		}
 		return response.Next == nil
 	})
+	response.Page = writer.Page
 	return response, err
 }
 

@@ -269,7 +269,7 @@ func (p *versionPage) addVersion(header *kv.RevisionHeader, event *kv.Event, pre
 		Key:              bytes.Clone(current.Key),
 		Revision:         int64(header.Revision),
 		CommitUnixNanos:  header.CommitUnixNanos,
-		Operation:        getOperation(current.Version > 1, current.Exists()),
+		Operation:        GetOperation(current.Version > 1, current.Exists()),
 		ValueSize:        int64(len(current.Value)),
 		RestoredFrom:     int64(header.RestoredFrom),
 		CreateRevision:   int64(current.CreateRevision),
@@ -290,7 +290,8 @@ func (p *versionPage) addVersion(header *kv.RevisionHeader, event *kv.Event, pre
 	p.versions = append(p.versions, version)
 }
 
-func getOperation(existsBefore, existsAfter bool) historypb.Operation {
+// GetOperation classifies a change of a key.
+func GetOperation(existsBefore, existsAfter bool) historypb.Operation {
 	switch {
 	case !existsAfter:
 		return historypb.Operation_OPERATION_DELETE

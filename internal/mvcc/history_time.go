@@ -38,7 +38,7 @@ func (s *Store) ResolveTime(request *historypb.ResolveTimeRequest) (*historypb.R
 	_, isTimeQuery := request.Query.(*historypb.ResolveTimeRequest_UnixNanos)
 	if err == nil && isTimeQuery {
 		err = cmp.Or(view.checkTime(request.GetUnixNanos(), header), view.checkSuccessorTime(revision, s.clusterUnixNanos.Load()),
-			checkTimeUncertainty(request.GetUnixNanos(), header))
+			CheckTimeUncertainty(request.GetUnixNanos(), header))
 	}
 	if err != nil {
 		return nil, err
@@ -141,8 +141,8 @@ func (v *sharedView) checkSuccessorTime(revision kv.Revision, clusterUnixNanos i
 		"because a clock was ahead; select the state by a revision instead of a time", revision, historypb.FormatTime(time.Unix(0, next.CommitUnixNanos)))
 }
 
-// checkTimeUncertainty refuses unixNanos, which selects the revision of header, if that may have been written later.
-func checkTimeUncertainty(unixNanos int64, header kv.RevisionHeader) error {
+// CheckTimeUncertainty refuses unixNanos, which selects the revision of header, if that may have been written later.
+func CheckTimeUncertainty(unixNanos int64, header kv.RevisionHeader) error {
 	uncertainty := clock.DecodeUncertainty(header.CommitUnixNanos)
 	if time.Duration(unixNanos-header.CommitUnixNanos) >= uncertainty {
 		return nil

@@ -324,7 +324,7 @@ func (p *restorePlan) newResponse() *historypb.RestoreResponse {
 		step := &p.steps[i]
 		response.Changes = append(response.Changes, &historypb.RestoreChange{
 			Key:              step.key,
-			Operation:        getOperation(step.current.Exists(), step.source.Exists()),
+			Operation:        GetOperation(step.current.Exists(), step.source.Exists()),
 			SourceRevision:   int64(step.source.ModRevision),
 			ValueSize:        int64(step.sourceBytes),
 			PreviousRevision: int64(step.current.ModRevision),

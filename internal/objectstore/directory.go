@@ -3,6 +3,7 @@ package objectstore
 import (
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"iter"
 	"os"
@@ -40,6 +41,20 @@ func (d Directory) CreateObject(_ context.Context, key string, content []byte) e
 // ReadObject implements Store.
 func (d Directory) ReadObject(_ context.Context, key string) ([]byte, error) {
 	return os.ReadFile(d.getPath(key))
+}
+
+// ReadRange implements Store.
+func (d Directory) ReadRange(_ context.Context, key string, offset, sizeBytes int64) ([]byte, error) {
+	file, err := os.Open(d.getPath(key))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content := make([]byte, sizeBytes)
+	if _, err := io.ReadFull(io.NewSectionReader(file, offset, sizeBytes), content); err != nil {
+		return nil, &fs.PathError{Op: "read", Path: file.Name(), Err: err}
+	}
+	return content, nil
 }
 
 // ListKeys implements Store.

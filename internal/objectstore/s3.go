@@ -46,8 +46,14 @@ func openBucket(location string) (Store, error) {
 	if !strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true") {
 		providers = append(providers, &credentials.IAM{})
 	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = transport.MaxIdleConns // Concurrent small reads would otherwise reconnect.
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewChainCredentials(providers), Secure: endpoint.Scheme == "https",
+		Transport: transport,
+		Creds:     credentials.NewChainCredentials(providers), Secure: endpoint.Scheme == "https",
 		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")), MaxRetries: maxAttemptCount,
 	})
 	if prefix = strings.Trim(path.Clean("/"+prefix), "/"); prefix != "" {
@@ -85,6 +91,21 @@ func (b *bucket) ReadObject(ctx context.Context, key string) ([]byte, error) {
 	}
 	defer body.Close()
 	content, err := io.ReadAll(body)
+	return content, b.wrapError("read", key, err)
+}
+
+func (b *bucket) ReadRange(ctx context.Context, key string, offset, sizeBytes int64) ([]byte, error) {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+sizeBytes-1); err != nil {
+		return nil, b.wrapError("read", key, err)
+	}
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+key, options)
+	if err != nil {
+		return nil, b.wrapError("read", key, err)
+	}
+	defer body.Close()
+	content := make([]byte, sizeBytes)
+	_, err = io.ReadFull(body, content)
 	return content, b.wrapError("read", key, err)
 }
 

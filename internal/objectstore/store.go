@@ -18,6 +18,8 @@ type Store interface {
 	CreateObject(ctx context.Context, key string, content []byte) error
 	// ReadObject fails with fs.ErrNotExist if the key has no object.
 	ReadObject(ctx context.Context, key string) ([]byte, error)
+	// ReadRange is ReadObject for sizeBytes bytes from offset on. It fails if the object ends earlier.
+	ReadRange(ctx context.Context, key string, offset, sizeBytes int64) ([]byte, error)
 	// ListKeys yields the keys below directory that are above afterKey, in ascending order.
 	ListKeys(ctx context.Context, directory, afterKey string) iter.Seq2[string, error]
 	// DeleteObject also succeeds if the key has no object.

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/voskar-cloud/revstore/api/archivepb"
 	"github.com/voskar-cloud/revstore/internal/archive"
@@ -166,6 +167,7 @@ func (a *app) runArchiver(ctx context.Context, config archive.Config, metricsAdd
 	// A member that is down now can be the only one later.
 	a.client.SetEndpoints(a.connection.listEndpoints()...)
 	config.Client, config.Registerer = archivepb.NewArchiveClient(a.client.ActiveConnection()), registry
+	config.KeyClient = pb.NewKVClient(a.client.ActiveConnection())
 	config.StartBackup = func(ctx context.Context) (io.Reader, func()) { return a.startTransfer(ctx, a.client) }
 	err := archive.Run(ctx, config)
 	if foreign, isForeign := errors.AsType[*archive.ForeignClusterError](err); isForeign {
@@ -201,6 +203,20 @@ func (a *app) readArchiveStatus(
 		status, err = opened.GetStatus(ctx)
 	}
 	return opened, status, err
+}
+
+// checkArchivedCluster fails unless the newest point of status is of the connected cluster.
+func (a *app) checkArchivedCluster(ctx context.Context, status archive.Status) error {
+	ctx, cancel := a.client.LimitContext(ctx)
+	defer cancel()
+	response, err := a.client.Txn(ctx).Commit()
+	if err == nil && response.Header.GetClusterId() != status.Newest.ClusterID {
+		return &archive.ForeignClusterError{
+			ArchivedID: status.Newest.ClusterID,
+			ClusterID:  response.Header.GetClusterId(),
+		}
+	}
+	return err
 }
 
 type archiveRecord struct {

@@ -60,7 +60,12 @@ func (a *app) newChangesCommand() *cobra.Command {
 		return a.printVersions(ctx, selected, options, a.newListReporter(selected))
 	})
 	for _, pair := range [][]string{
-		{"all-namespaces", "namespace"}, {"watch", "until"}, {"watch", "summary"}, {"watch", "limit"}, {"watch", "from-backup"},
+		{"all-namespaces", "namespace"},
+		{"watch", "until"},
+		{"watch", "summary"},
+		{"watch", "limit"},
+		{"watch", "from-backup"},
+		{"watch", "archive"},
 	} {
 		command.MarkFlagsMutuallyExclusive(pair...)
 	}

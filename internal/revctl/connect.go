@@ -188,8 +188,8 @@ func (a *app) explainError(ctx context.Context, err error) string {
 		if window, err := a.getWindow(ctx); err == nil {
 			message += "\n" + window.String()
 		}
-		if errors.Is(err, rpctypes.ErrCompacted) && a.backup == nil {
-			message += "\nEarlier states are in backups (--from-backup), and in an archive (snapshot restore --archive --at)."
+		if errors.Is(err, rpctypes.ErrCompacted) && a.backup == nil && a.archive == nil {
+			message += "\nEarlier states are in an archive (--archive URL), and in backups (--from-backup FILE)."
 		}
 	}
 	return message

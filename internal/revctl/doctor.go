@@ -18,12 +18,17 @@ import (
 	"github.com/voskar-cloud/revstore/internal/revctl/doctor"
 )
 
-// growthInterval separates the two scrapes from which the growth of the storage is extrapolated.
-const growthInterval = 3 * time.Second
+const (
+	// growthInterval separates the two scrapes from which the growth of the storage is extrapolated.
+	growthInterval = 3 * time.Second
+	// maxArchiveAge is the threshold of the alert RevstoreArchiveStale.
+	maxArchiveAge = 2 * time.Minute
+)
 
 func (a *app) newDoctorCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "doctor",
+	var archiveLocation string
+	command := &cobra.Command{
+		Use:   "doctor [--archive URL]",
 		Short: "Check the setup of the cluster, and print remedies",
 		Long: "Check the members' builds, clocks, certificates, file systems, space and --initial-cluster, and kubeadm's\n" +
 			"ConfigMap and image tags. The exit code is 1 if anything is found.",
@@ -31,6 +36,9 @@ func (a *app) newDoctorCommand() *cobra.Command {
 		RunE: a.runConnected(func(ctx context.Context, _ []string) error {
 			a.client.RequestTimeout = a.connection.dialTimeout
 			findings := a.listFindings(ctx)
+			if archiveLocation != "" {
+				findings = append(findings, a.checkArchive(ctx, archiveLocation)...)
+			}
 			var text strings.Builder
 			for _, finding := range findings {
 				fmt.Fprintf(&text, "%s (%s): %s.\n  %s\n", finding.Subject, finding.Check, finding.Problem, finding.Remedy)
@@ -41,6 +49,29 @@ func (a *app) newDoctorCommand() *cobra.Command {
 			return errors.New("found " + formatCount(len(findings), "problem"))
 		}),
 	}
+	command.Flags().StringVar(&archiveLocation, "archive", "",
+		"also check the cluster and the age of the archive at `URL`")
+	return command
+}
+
+func (a *app) checkArchive(ctx context.Context, location string) []doctor.Finding {
+	newFindings := func(err error, remedy string) []doctor.Finding {
+		return []doctor.Finding{{Check: "archive", Subject: location, Problem: err.Error(), Remedy: remedy}}
+	}
+	_, status, err := a.readArchiveStatus(ctx, location)
+	if err == nil {
+		err = a.checkArchivedCluster(ctx, status)
+	}
+	if err != nil {
+		return newFindings(err, `Compare the URL with the --to of this cluster's "revctl archive run"`)
+	}
+	age := time.Since(status.Newest.Time).Round(100 * time.Millisecond)
+	if age > maxArchiveAge {
+		return newFindings(fmt.Errorf("its newest point is %s old, and later writes are not in it", age),
+			`Start "revctl archive run", or read its log`)
+	}
+	a.printNote("The archive's newest point is %s old.", max(age, 0))
+	return nil
 }
 
 func (a *app) listFindings(ctx context.Context) []doctor.Finding {

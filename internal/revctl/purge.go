@@ -28,9 +28,10 @@ func (a *app) newPurgeCommand() *cobra.Command {
 		revision     revisionFlags
 		purgesAll    bool
 		eraseTimeout time.Duration
+		location     string
 	)
 	command := &cobra.Command{
-		Use:   "purge (--revision N | --at TIME | --all)",
+		Use:   "purge (--revision N | --at TIME | --all) [--archive URL]",
 		Short: "Discard history irreversibly, for a leaked secret or a full disk",
 		Long: "Discard the history of all keys before a revision, and wait until every member has erased it from its files.\n" +
 			"The versions that are current at that revision remain, so replace or delete a leaked secret first.\n" +
@@ -41,6 +42,8 @@ func (a *app) newPurgeCommand() *cobra.Command {
 	revision.registerFlags(command, "discard the history before")
 	command.Flags().BoolVar(&purgesAll, "all", false, "discard all history, and keep only the current state")
 	command.Flags().DurationVar(&eraseTimeout, "wait", 5*time.Minute, "time to wait for the members to erase their files; 0 does not wait")
+	command.Flags().StringVar(&location, "archive", "",
+		"also have the archiver of `URL` replace all its points by a new base")
 	command.RunE = a.runConnected(func(ctx context.Context, _ []string) error {
 		purgeRevision, err := revision.resolveRevision(ctx, a)
 		if err != nil {
@@ -57,21 +60,82 @@ func (a *app) newPurgeCommand() *cobra.Command {
 			purgeRevision = window.Revision
 		}
 		question := fmt.Sprintf("%s\nIrreversibly discard the history of all keys before revision %d?", window, purgeRevision)
+		purgeArchive := func() error { return nil }
+		if command.Flags().Changed("archive") {
+			var warning string
+			if purgeArchive, warning, err = a.prepareArchivePurge(ctx, location, eraseTimeout); err != nil {
+				return err
+			}
+			question = warning + "\n" + question
+		}
 		if err := a.requestConfirmation(ctx, question); err != nil {
 			return err
 		}
-		return a.purgeHistory(ctx, purgeRevision, eraseTimeout)
+		record, err := a.purgeHistory(ctx, purgeRevision)
+		if err != nil {
+			return err
+		}
+		if command.Flags().Changed("archive") {
+			a.printNote("The purge does not reach backups: delete those that have the discarded versions.")
+		} else {
+			a.printNote("The purge does not reach backups or an archive: delete the backups that have the discarded " +
+				"versions, and repeat it with --archive URL.")
+		}
+		if err := a.waitForErasure(ctx, record, purgeRevision, eraseTimeout); err != nil {
+			return err
+		}
+		return purgeArchive()
 	})
 	return command
 }
 
-func (a *app) purgeHistory(ctx context.Context, revision int64, eraseTimeout time.Duration) (err error) {
-	var record purgeRecord
+// prepareArchivePurge returns the function to call once every member has erased its files, and the warning for it.
+func (a *app) prepareArchivePurge(
+	ctx context.Context, location string, timeout time.Duration,
+) (purgeArchive func() error, warning string, _ error) {
+	if timeout <= 0 {
+		return nil, "", errors.New("--archive needs a positive --wait, because its new base must follow the erasure")
+	}
+	stored, status, err := a.readArchiveStatus(ctx, location)
+	if err == nil {
+		err = a.checkArchivedCluster(ctx, status)
+	}
+	if err != nil {
+		return nil, "", fmt.Errorf("--archive: %w", err)
+	}
+	purgeArchive = func() error {
+		purgeNumber, err := stored.RequestPurge(ctx)
+		if err != nil {
+			return fmt.Errorf("the archive is not purged: %w", err)
+		}
+		a.printNote("Waiting for the archiver to store a new base, and to delete the earlier files.")
+		waitCtx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		if err := stored.WaitForPurge(waitCtx, purgeNumber); waitCtx.Err() != nil {
+			return fmt.Errorf("the archive is not purged after %s (--wait); an archiver will do so once it runs, and "+
+				`"revctl archive status" then lists only its new base`, timeout)
+		} else if err != nil {
+			return fmt.Errorf("the purge of the archive is not confirmed: %w", err)
+		}
+		a.printText("The archive has no file from before the purge.\n")
+		return nil
+	}
+	warning = fmt.Sprintf("The archive loses all its points, from %s on.", formatTime(status.Bases[0].Time))
+	return purgeArchive, warning, nil
+}
+
+func (a *app) purgeHistory(ctx context.Context, revision int64) (record purgeRecord, err error) {
 	if record.OldestRevision, err = a.client.Purge(ctx, revision); err != nil {
-		return fmt.Errorf("purge: %w", err)
+		return record, fmt.Errorf("purge: %w", err)
 	}
 	a.printText(fmt.Sprintf("The oldest readable revision is %d.\n", record.OldestRevision))
-	a.printNote("The purge does not reach backups or an archive: delete those that have the discarded versions.")
+	return record, nil
+}
+
+// waitForErasure prints record.
+func (a *app) waitForErasure(
+	ctx context.Context, record purgeRecord, revision int64, eraseTimeout time.Duration,
+) error {
 	if eraseTimeout <= 0 {
 		return a.printResult(record, "")
 	}
@@ -89,7 +153,8 @@ func (a *app) purgeHistory(ctx context.Context, revision int64, eraseTimeout tim
 		}
 		askedMembers, record.PendingMembers = members, a.confirmErasure(ctx, members, revision, deadline, eraseTimeout)
 	}
-	err = fmt.Errorf("the purged versions may still be in the files of %s, until each has caught up and erased them", strings.Join(record.PendingMembers, ", "))
+	err := fmt.Errorf("the purged versions may still be in the files of %s, until each has caught up and erased them",
+		strings.Join(record.PendingMembers, ", "))
 	return errors.Join(a.printResult(record, ""), err)
 }
 

@@ -143,7 +143,8 @@ func (a *app) runRestore(ctx context.Context, options restoreOptions, arguments 
 		return err
 	}
 	isOneObject := selected.IsSingleKey() && (!selected.ref.HasContent() || options.request.ObjectOnly)
-	if options.isRaw && (selected.isRawKey || isOneObject) && a.backup == nil && !selected.filter.HasTerms() &&
+	if options.isRaw && (selected.isRawKey || isOneObject) && !a.store.ReadsBeforeWindow() &&
+		!selected.filter.HasTerms() &&
 		len(options.includes)+len(options.request.KeptFields) == 0 && !options.isRevert {
 		return a.restoreRaw(ctx, selected, options, window.Revision)
 	}

@@ -47,6 +47,8 @@ type app struct {
 	store  *scan.Store
 	// backup is nil without --from-backup.
 	backup *backupServer
+	// archive is nil without the --archive of a command that reads history.
+	archive *archiveSource
 
 	// These are set only in the kubectl plugin.
 	gateway                Gateway
@@ -162,7 +164,8 @@ func (a *app) applyEnvironment() error {
 // checkFilterFlags refuses an empty value, as from an unset shell variable, for the flags whose absence selects other keys or versions.
 func checkFilterFlags(flags *pflag.FlagSet) error {
 	for _, name := range []string{
-		"namespace", "since", "selector", "exclude", "written-in", "helm-release", "from-backup", "encryption-config",
+		"namespace", "since", "selector", "exclude", "written-in", "helm-release", "from-backup", "archive",
+		"encryption-config",
 	} {
 		if !flags.Changed(name) {
 			continue

@@ -10,14 +10,22 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kube/scan"
 )
 
-// runOnHistory makes run the body of a command that reads history, from the cluster or from --from-backup, and that
-// decrypts it with --encryption-config. With a backup, it connects to the cluster only if readsLiveState.
+// runOnHistory makes run the body of a command that reads history, from the cluster, from --from-backup or with
+// --archive, and that decrypts it with --encryption-config. It needs the cluster only if readsLiveState, or without
+// those flags.
 func (a *app) runOnHistory(command *cobra.Command, readsLiveState func() bool, run func(ctx context.Context, arguments []string) error) {
 	backupPath := command.Flags().String("from-backup", "", "read earlier versions from the backup `FILE` instead of the cluster's history")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
+	archiveLocation := command.Flags().String("archive", "",
+		"also read the history before the cluster's window, from the archive at `URL`")
+	command.MarkFlagsMutuallyExclusive("from-backup", "archive")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		ctx, closeKMSConnections := context.WithCancel(command.Context())
 		defer closeKMSConnections()
-		err := a.openSources(ctx, *backupPath, *backupPath == "" || readsLiveState())
+		if command.Flags().Changed("archive") {
+			err = a.openArchiveSource(ctx, *archiveLocation, readsLiveState())
+		} else {
+			err = a.openSources(ctx, *backupPath, *backupPath == "" || readsLiveState())
+		}
 		if err != nil {
 			return err
 		}
@@ -75,6 +83,9 @@ func (a *app) checkBackupOrigin(ctx context.Context, backupPath string) error {
 func (a *app) getHistoryClient() *client.Client {
 	if a.backup != nil {
 		return a.backup.client
+	}
+	if a.archive != nil {
+		return a.archive.Client
 	}
 	return a.client
 }

@@ -39,6 +39,7 @@ type windowRecord struct {
 	TimeUncertainty       float64 `json:"time_uncertainty_seconds,omitempty"`
 
 	clusterVersion clusterversion.Version
+	hasArchive     bool
 }
 
 func (w windowRecord) String() string {
@@ -48,8 +49,11 @@ func (w windowRecord) String() string {
 		}
 		return fmt.Sprintf("%d (%s)", revision, formatCommitTime(commitTime))
 	}
-	return fmt.Sprintf("History holds revisions %s to %s, with a retention of %s.",
-		formatBound(w.OldestRevision, w.OldestTime), formatBound(w.Revision, w.Time), w.Retention)
+	bounds := formatBound(w.OldestRevision, w.OldestTime) + " to " + formatBound(w.Revision, w.Time)
+	if w.hasArchive {
+		return "With the archive, history holds revisions " + bounds + "."
+	}
+	return fmt.Sprintf("History holds revisions %s, with a retention of %s.", bounds, w.Retention)
 }
 
 func (a *app) getWindow(ctx context.Context) (windowRecord, error) {
@@ -58,7 +62,7 @@ func (a *app) getWindow(ctx context.Context) (windowRecord, error) {
 		Retention:      time.Duration(response.GetRetentionNanos()).String(),
 		OldestRevision: response.GetOldestRevision(), OldestTime: client.ConvertUnixNanos(response.GetOldestCommitUnixNanos()),
 		Revision: response.GetRevision(), Time: client.ConvertUnixNanos(response.GetCommitUnixNanos()),
-		clusterVersion: clusterversion.Version(response.GetClusterVersion()),
+		clusterVersion: clusterversion.Version(response.GetClusterVersion()), hasArchive: a.archive != nil,
 	}
 	record.OldestTimeUncertainty = client.GetTimeUncertainty(record.OldestTime).Seconds()
 	record.TimeUncertainty = client.GetTimeUncertainty(record.Time).Seconds()

@@ -196,6 +196,7 @@ func (a *app) resolveTime(ctx context.Context, flagName, text string) (int64, er
 		return 0, fmt.Errorf("%s %s: %w", flagName, formatTime(instant), err)
 	}
 	a.printNote("%s %s is revision %d.", flagName, formatTime(instant), revision)
+	a.selectPeriod(revision)
 	return revision, nil
 }
 
@@ -228,6 +229,7 @@ func (a *app) resolveRevision(ctx context.Context, flagName, text string) (int64
 	if err != nil {
 		return 0, fmt.Errorf("%s %d: %w", flagName, revision, err)
 	}
+	a.selectPeriod(revision)
 	return revision, nil
 }
 

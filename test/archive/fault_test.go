@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/voskar-cloud/revstore/api/archivepb"
 	"github.com/voskar-cloud/revstore/internal/archive"
@@ -42,13 +43,19 @@ func (s faultyStore) DeleteObject(ctx context.Context, key string) error {
 }
 
 func (f *fixture) runArchiver(ctx context.Context, store objectstore.Store, retention time.Duration) error {
-	return archive.Run(ctx, archive.Config{
-		Store:       store,
-		Client:      archivepb.NewArchiveClient(f.client.ActiveConnection()),
-		Logger:      slog.New(slog.DiscardHandler),
-		Interval:    5 * time.Millisecond,
-		Retention:   retention,
-		CallTimeout: clustertest.Timeout,
+	return archive.Run(ctx, f.newArchiverConfig(store, retention))
+}
+
+func (f *fixture) newArchiverConfig(store objectstore.Store, retention time.Duration) archive.Config {
+	return archive.Config{
+		Store:          store,
+		Client:         archivepb.NewArchiveClient(f.client.ActiveConnection()),
+		KeyClient:      pb.NewKVClient(f.client.ActiveConnection()),
+		SpanPointCount: 4,
+		Logger:         slog.New(slog.DiscardHandler),
+		Interval:       5 * time.Millisecond,
+		Retention:      retention,
+		CallTimeout:    clustertest.Timeout,
 		StartBackup: func(ctx context.Context) (io.Reader, func()) {
 			content, err := f.client.Snapshot(ctx)
 			if err != nil {
@@ -56,7 +63,7 @@ func (f *fixture) runArchiver(ctx context.Context, store objectstore.Store, rete
 			}
 			return content, func() { _ = content.Close() }
 		},
-	})
+	}
 }
 
 // requireAllPoints checks every file, each base's first point, the point before it, and the newest one.

@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/archive"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
@@ -41,7 +42,10 @@ func testLossOfAllMembers(t *testing.T, location string) {
 	killArchiver()
 
 	f.verifyArchive()
+	require.Contains(t, f.runWithArchive("get", "/marker"), "second")
+	require.Contains(t, f.runWithArchive("history", "/marker"), "create")
 	require.GreaterOrEqual(t, f.restoreCluster(3), archived.Revision)
+	f.runWithArchive("diff", "/marker", "--from", fmt.Sprint(archived.Revision)) // The new cluster continues it.
 	actual, err := f.client.Get(f.ctx, "", clientv3.WithPrefix(), clientv3.WithRev(archived.Revision))
 	require.NoError(t, err)
 	require.EqualExportedValues(t, expected.Kvs, actual.Kvs)
@@ -67,8 +71,8 @@ func TestLargeRevisionsAndBasesSpanFiles(t *testing.T) {
 	require.Len(t, f.putAndWait("first").Bases[0].Base.Parts, 2)
 	killArchiver()
 
-	putLargeValues("/change/", 10)
-	// The deletion of these keys exceeds a page and a file.
+	putLargeValues("/change/", 16)
+	// The deletion of these keys exceeds a page and a file, and a table ends inside it.
 	for index := range 20 {
 		puts := make([]clientv3.Op, 100)
 		for offset := range puts {
@@ -83,6 +87,16 @@ func TestLargeRevisionsAndBasesSpanFiles(t *testing.T) {
 	status := f.putAndWait("second")
 	require.Len(t, status.Bases, 1)
 	f.requirePoint(status.Newest.Sequence)
+
+	require.Eventually(t, func() bool {
+		return len(listKeys(t, f.Store, "index", "")) > 0
+	}, clustertest.Timeout, pollInterval)
+	options := client.ListOptions{MinRevision: status.Bases[0].Revision + 1, PageSize: 700, WithPrevious: true}
+	expected, err := listVersions(f.ctx, f.client, client.SelectPrefix(""), options)
+	require.NoError(t, err)
+	actual, err := listVersions(f.ctx, f.openSource(nil), client.SelectPrefix(""), options)
+	require.NoError(t, err)
+	require.True(t, isEqualAnswer(expected, actual))
 }
 
 func formatNow() string {
@@ -106,7 +120,7 @@ func TestTimeOutsideWindowIsRestoredUnlessItIsInGap(t *testing.T) {
 	require.NoError(t, err)
 	_, stderr := f.runRevctl(0, "purge", "--all", "--yes", "--wait=0")
 	require.Contains(t, stderr, "does not reach backups or an archive")
-	f.requireRevctlError("snapshot restore --archive --at", "get", "/marker", "--at", firstTime)
+	f.requireRevctlError("(--archive URL)", "get", "/marker", "--at", firstTime)
 
 	killArchiver = f.startArchiver()
 	status := f.putAndWait("fourth")
@@ -182,11 +196,9 @@ func TestMissingDamagedOrForeignFileIsNamed(t *testing.T) {
 	// The killed archiver can have left files of one more point, and nothing shows the loss of the newest manifest.
 	status := f.waitForStatus(func(archive.Status) bool { return true })
 	manifestKeys := listKeys(t, f.Store, "manifests", "")
-	keys := slices.Concat(
-		manifestKeys[len(manifestKeys)-3:],
-		listKeys(t, f.Store, "data", "")[:3],
-		[]string{status.Newest.Changes[0].Key},
-	)
+	keys := slices.Concat(manifestKeys[len(manifestKeys)-3:], []string{
+		status.Bases[0].Base.Parts[0].Key, status.Bases[0].Changes[0].Key, status.Newest.Changes[0].Key,
+	})
 	for _, key := range keys {
 		path := filepath.Join(f.location, key)
 		content, err := os.ReadFile(path)

@@ -51,6 +51,11 @@ func testExclusiveCreation(t *testing.T, store objectstore.Store) {
 		content, err := store.ReadObject(ctx, key)
 		require.NoError(t, err)
 		require.Len(t, content, sizeBytes+1)
+		ending, err := store.ReadRange(ctx, key, int64(sizeBytes-1), 2)
+		require.NoError(t, err)
+		require.Equal(t, content[sizeBytes-1:], ending)
+		_, err = store.ReadRange(ctx, key, int64(sizeBytes), 2)
+		require.ErrorContains(t, err, key)
 		for index, err := range errs {
 			isWinner := index == int(content[sizeBytes])
 			require.True(

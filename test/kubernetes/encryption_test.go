@@ -84,6 +84,7 @@ func TestEncryptedControlPlane(t *testing.T) {
 	runRewindCases(t, plane, map[string]func(*operator){})
 	requireNoPlaintext()
 	t.Run("ExpiredDeletion", func(t *testing.T) { testExpiredDeletion(plane.newOperator(t)) })
+	t.Run("ArchivedDeletion", func(t *testing.T) { testArchivedDeletion(plane.newOperator(t)) })
 	requireNoPlaintext()
 }
 

@@ -2,7 +2,9 @@ package apply
 
 import (
 	"context"
+	"errors"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -35,6 +37,8 @@ func (e *evaluation) checkLease(ctx context.Context, step *plan.Step) {
 	case status.Code(err) == codes.FailedPrecondition || err == nil && len(response.GetChanges()) == 0:
 		step.SetAction(kube.ActionConflict,
 			"its lease can be kept only at cluster version 3; upgrade and start every member")
+	case errors.Is(err, rpctypes.ErrCompacted) && e.store.HasArchive:
+		step.SetAction(kube.ActionSkip, kube.ReasonLease)
 	case err != nil:
 		e.Err = err
 	case response.GetChanges()[0].GetLeaseExpired():

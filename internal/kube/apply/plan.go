@@ -75,7 +75,7 @@ func newPlan(store *scan.Store, request kube.Request, getTime func() time.Time) 
 
 // NeedsPlan reports whether the server's own restore cannot execute request, even for plain keys.
 func NeedsPlan(store *scan.Store, request kube.Request) bool {
-	return store.Backup != nil || !request.Filter.IsEmpty() || len(request.Includes) > 0 ||
+	return store.ReadsBeforeWindow() || !request.Filter.IsEmpty() || len(request.Includes) > 0 ||
 		request.LastReverted != 0 || len(request.KeptFields) > 0
 }
 

@@ -309,7 +309,8 @@ func (s *scanner) readEarlierDeletions(
 	} else if !s.request.Undelete || s.request.Revision > minRevision {
 		minRevision = s.request.Revision
 	}
-	minRevision = max(minRevision, s.store.backupRevision+2)
+	// An archive refuses a list that reaches back across a gap.
+	minRevision = max(minRevision, s.store.backupRevision+2, s.readOldestRevision(ctx)+1)
 	if s.request.ObjectOnly || minRevision > baseRevision {
 		return
 	}

@@ -49,6 +49,8 @@ type Store struct {
 	// backup, if not nil, holds the revisions up to backupRevision.
 	Backup         *Store
 	backupRevision int64
+	// HasArchive reports that Client also serves revisions before the cluster's window.
+	HasArchive bool
 	// isOpaque makes every key and value a plain one.
 	isOpaque bool
 }
@@ -60,6 +62,9 @@ func NewStore(connection Client, prefix string) *Store {
 	}
 	return &Store{Client: connection, Prefix: "/" + prefix}
 }
+
+// ReadsBeforeWindow reports whether the Store can have versions that the cluster's own restore lacks.
+func (s *Store) ReadsBeforeWindow() bool { return s.Backup != nil || s.HasArchive }
 
 // IdentifyKey returns the Ref of key. object is its decoded value, or nil if that is unavailable.
 func (s *Store) IdentifyKey(key string, object *kube.Object) kube.Ref {

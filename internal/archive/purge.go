@@ -1,0 +1,79 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"time"
+)
+
+// purgePollInterval separates the checks of WaitForPurge.
+const purgePollInterval = 200 * time.Millisecond
+
+// countPurges returns the number of the last purge request, or zero.
+func (a Archive) countPurges(ctx context.Context) (count int64, _ error) {
+	ctx, cancel := limitRequest(ctx, 0)
+	defer cancel()
+	for key, err := range a.Store.ListKeys(ctx, purgeDirectory, "") {
+		if err != nil {
+			return 0, err
+		}
+		if number, isValid := parseNumberedKey(purgeDirectory, key); isValid {
+			count = number
+		}
+	}
+	return count, nil
+}
+
+// RequestPurge asks the archiver for a new base, and to delete everything before it. The members must already have
+// erased the purged versions, because a base copies the files of one.
+func (a Archive) RequestPurge(ctx context.Context) (purgeNumber int64, _ error) {
+	for {
+		count, err := a.countPurges(ctx)
+		if err != nil {
+			return 0, err
+		}
+		requestCtx, cancel := limitRequest(ctx, 0)
+		err = a.Store.CreateObject(requestCtx, formatNumberedKey(purgeDirectory, count+1), []byte(purgeContent))
+		cancel()
+		if !errors.Is(err, fs.ErrExist) {
+			return count + 1, err
+		}
+	}
+}
+
+// WaitForPurge returns once the archive has no file from before the request purgeNumber.
+func (a Archive) WaitForPurge(ctx context.Context, purgeNumber int64) error {
+	for {
+		status, err := a.GetStatus(ctx)
+		if err == nil && status.Bases[0].Base.PurgeCount >= purgeNumber {
+			listCtx, cancel := limitRequest(ctx, 0)
+			var keys []string
+			keys, err = listExpiredKeys(a.Store.ListKeys(listCtx, dataDirectory, ""),
+				status.Bases[0].Base.FirstSequence, parseDataKey)
+			cancel()
+			if err == nil && len(keys) == 0 {
+				return nil
+			}
+		}
+		// The purge can delete a manifest while the status is read.
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if err := sleep(ctx, purgePollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// checkPurges makes a base due if a purge was requested since the last one began.
+func (a *archiver) checkPurges(ctx context.Context) error {
+	count, err := a.reader.countPurges(ctx)
+	a.purgeCount = max(a.purgeCount, count)
+	return err
+}
+
+// isPurging reports whether base is the first after a purge request, and so replaces all earlier ones.
+func (a *archiver) isPurging(base *Base) bool {
+	return len(a.status.Bases) > 0 && base.PurgeCount > a.status.Bases[len(a.status.Bases)-1].Base.PurgeCount
+}

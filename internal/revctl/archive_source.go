@@ -1,0 +1,69 @@
+package revctl
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/voskar-cloud/revstore/internal/historysource"
+	"github.com/voskar-cloud/revstore/internal/kube/scan"
+)
+
+// archiveSource is the history of --archive.
+type archiveSource struct {
+	*historysource.Source
+	// comparesLiveState is set for a command that compares an earlier state with the cluster's.
+	comparesLiveState bool
+}
+
+// openArchiveSource sets a.archive and a.store. A command that does not need the live state reads the archive alone if
+// its cluster is gone.
+func (a *app) openArchiveSource(ctx context.Context, location string, readsLiveState bool) error {
+	stored, err := a.openArchive(location)
+	if err != nil {
+		return fmt.Errorf("--archive: %w", err)
+	}
+	var source *historysource.Source
+	clusterErr := a.openConnection(ctx)
+	if clusterErr == nil {
+		source, err = historysource.OpenArchive(ctx, stored, a.client)
+		if errors.Is(err, historysource.ErrForeignArchive) {
+			clusterErr = fmt.Errorf("%w; check --endpoints", err)
+		}
+	}
+	if clusterErr != nil && readsLiveState {
+		return fmt.Errorf("%w\nThis command compares the archive with the live state. "+
+			"history, changes, get and diff --to need no cluster", clusterErr)
+	} else if clusterErr != nil {
+		if a.client != nil {
+			_ = a.client.Close() // Every request has ended.
+		}
+		a.client = nil
+		if source, err = historysource.OpenArchive(ctx, stored, nil); err == nil {
+			a.printNote("%s\nReading only the archive, which ends at %s.", clusterErr, formatTime(source.GetEndTime()))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if gaps := source.ListGaps(); len(gaps) > 0 {
+		a.printNote("The archive has %s. Only an earlier time or revision selects the history before it.",
+			gaps[len(gaps)-1].Describe(formatTime))
+	}
+	a.archive = &archiveSource{source, readsLiveState}
+	a.store = scan.NewStore(source.Client, a.connection.kubePrefix)
+	a.store.HasArchive = true
+	return a.loadEncryptionConfig(ctx)
+}
+
+// selectPeriod treats the archive before a gap as a backup, if revision lies there and is to be compared with the live
+// state. The changes since are then derived from the difference between the two.
+func (a *app) selectPeriod(revision int64) {
+	if a.archive == nil || !a.archive.comparesLiveState || a.store.Backup != nil {
+		return
+	}
+	if earlier, lastRevision := a.archive.OpenPeriodBeforeGap(revision); earlier != nil {
+		a.store.Client = a.client
+		a.store.SetBackup(earlier, lastRevision)
+	}
+}
