@@ -35,9 +35,9 @@ const (
 	// An archiver compares its last point with the archive's after each checkIntervalCount intervals.
 	checkIntervalCount = 30
 	// shutdownTimeout bounds the upload of the last table.
-	shutdownTimeout  = 5 * time.Second
-	errorLogInterval = 10 * time.Second
-	markerContent    = "This is an archive of revstore. \"revctl archive status\" describes it.\n"
+	shutdownTimeout = 5 * time.Second
+	logInterval     = 10 * time.Second
+	markerContent   = "This is an archive of revstore. \"revctl archive status\" describes it.\n"
 )
 
 var (
@@ -98,7 +98,7 @@ type archiver struct {
 	// deletionLimits holds the newest sequence below which everything can be deleted.
 	deletionLimits chan int64
 
-	errorLog                    rate.Sometimes
+	errorLog, progressLog       rate.Sometimes
 	pointTime                   prometheus.Gauge
 	uploadedBytes, failureCount prometheus.Counter
 }
@@ -108,7 +108,7 @@ func Run(ctx context.Context, config Config) error {
 	factory := promauto.With(config.Registerer)
 	a := &archiver{
 		Config: config, reader: Archive{Store: config.Store}, deletionLimits: make(chan int64, 1),
-		errorLog: rate.Sometimes{Interval: errorLogInterval},
+		errorLog: rate.Sometimes{Interval: logInterval}, progressLog: rate.Sometimes{Interval: logInterval},
 		pointTime: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "revstore_archive_point_timestamp_seconds", Help: "Unix time of the newest archived point, or 0.",
 		}),
@@ -199,7 +199,7 @@ func (a *archiver) setNewest(newest *Manifest) {
 	case <-a.deletionLimits:
 	default:
 	}
-	a.deletionLimits <- a.status.Bases[0].Base.FirstSequence
+	a.deletionLimits <- newest.Deletion.Sequence
 }
 
 func (a *archiver) getNextSequence() int64 {
@@ -379,12 +379,14 @@ func (a *archiver) newManifest(point *archivepb.Point, base *Base) *Manifest {
 	if manifest.Time.Before(previous.Time) {
 		manifest.Time = previous.Time
 	}
+	manifest.Deletion = a.advanceDeletion(previous.Deletion, manifest.Time)
 	if base == nil {
 		manifest.BaseSequence, manifest.ChangeBytes = previous.BaseSequence, previous.ChangeBytes
 		return manifest
 	}
 	if base.PreviousSequence = previous.BaseSequence; a.isPurging(base) {
 		manifest.OldestSequence = manifest.Sequence
+		manifest.Deletion = Deletion{base.FirstSequence, base.FirstSequence, manifest.Time}
 	}
 	if a.hasGap {
 		base.GapStartTime = previous.Time

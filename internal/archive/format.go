@@ -49,11 +49,21 @@ type Manifest struct {
 	ChangeBytes int64 `json:"change_bytes"`
 	// BaseSequence is the last manifest up to this one that has a Base, and OldestSequence the first one that is
 	// retained.
-	BaseSequence   int64 `json:"base_sequence"`
-	OldestSequence int64 `json:"oldest_sequence"`
-	Base           *Base `json:"base,omitempty"`
+	BaseSequence   int64    `json:"base_sequence"`
+	OldestSequence int64    `json:"oldest_sequence"`
+	Base           *Base    `json:"base,omitempty"`
+	Deletion       Deletion `json:"deletion,omitzero"`
 	// Checksum is the SHA-256 of the encoded fields above.
 	Checksum string `json:"-"`
+}
+
+// Deletion lets the files of expired points outlast the restores and reads that selected them.
+type Deletion struct {
+	// Everything below Sequence can be deleted.
+	Sequence int64 `json:"sequence"`
+	// Everything below NextSequence had expired by NextTime.
+	NextSequence int64     `json:"next_sequence"`
+	NextTime     time.Time `json:"next_time"`
 }
 
 // Base describes a backup.
@@ -165,7 +175,8 @@ func decodeManifest(content []byte, expectedSequence int64) (*Manifest, error) {
 
 func (m *Manifest) isConsistent() bool {
 	isOrdered := 1 <= m.OldestSequence && m.OldestSequence <= m.BaseSequence && m.BaseSequence <= m.Sequence
-	if !isOrdered || len(m.Changes) == 0 || (m.Base != nil) != (m.BaseSequence == m.Sequence) {
+	if !isOrdered || max(m.Deletion.Sequence, m.Deletion.NextSequence) > m.OldestSequence ||
+		len(m.Changes) == 0 || (m.Base != nil) != (m.BaseSequence == m.Sequence) {
 		return false
 	}
 	return m.Base == nil || m.Base.PreviousSequence < m.Base.FirstSequence && m.Base.FirstSequence <= m.Sequence

@@ -93,6 +93,7 @@ func (s *keyScan) finishTable(ctx context.Context) error {
 	table, err := s.uploadTable(ctx, s.upload.base.FirstSequence, s.writer)
 	s.upload.base.Keys, s.writer = append(s.upload.base.Keys, table), nil
 	if err == nil {
+		s.reportBaseProgress("keys", sumSizes(listTableFiles(s.upload.base.Keys)))
 		s.writer = &tableWriter{recipients: s.Recipients}
 	}
 	return err

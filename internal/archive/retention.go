@@ -9,8 +9,20 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// deletionBatchCount is the number of keys that are listed before they are deleted.
-const deletionBatchCount = 1000
+const (
+	// deletionBatchCount is the number of keys that are listed before they are deleted.
+	deletionBatchCount = 1000
+	// Expired files stay for once to twice maxDeletionDelay, or the retention if that is shorter.
+	maxDeletionDelay = 6 * time.Hour
+)
+
+// advanceDeletion returns the Deletion of the point at now, which follows one with previous.
+func (a *archiver) advanceDeletion(previous Deletion, now time.Time) Deletion {
+	if now.Sub(previous.NextTime) < min(maxDeletionDelay, a.Retention) {
+		return previous
+	}
+	return Deletion{previous.NextSequence, a.status.Bases[0].Base.FirstSequence, now}
+}
 
 // findOldestSequence returns the newest base from which every point of the retention period can be restored. It takes
 // the earlier of two clocks, so one that is ahead expires nothing.
@@ -24,7 +36,7 @@ func (a *archiver) findOldestSequence(clusterTime time.Time) int64 {
 	return oldest.Sequence
 }
 
-// runDeletions deletes what a manifest has declared expired, including the files that killed archivers have left there.
+// runDeletions deletes what a manifest has declared deletable, including the files that killed archivers have left there.
 func (a *archiver) runDeletions(ctx context.Context) {
 	for deletedLimit := int64(1); ; {
 		var limit int64

@@ -170,6 +170,11 @@ type baseUpload struct {
 	err       error
 }
 
+// reportBaseProgress logs that sizeBytes of a part of a base have been copied.
+func (a *archiver) reportBaseProgress(part string, sizeBytes int64) {
+	a.progressLog.Do(func() { a.Logger.Info("uploading a base", "part", part, "bytes", sizeBytes) })
+}
+
 func (a *archiver) startUpload(ctx context.Context) {
 	a.indexer.finishSpan() // The points from here on outlive the earlier ones.
 	ctx, cancel := context.WithCancel(ctx)
@@ -244,7 +249,10 @@ func (a *archiver) discardUpload(ctx context.Context) {
 // uploadBackup sets upload.base.Parts also after an error.
 func (a *archiver) uploadBackup(ctx context.Context, upload *baseUpload) error {
 	uploads, ctx := newFileUploads(ctx)
+	var sizeBytes int64
 	writer := &partWriter{uploadPart: func(content []byte) {
+		sizeBytes += int64(len(content))
+		a.reportBaseProgress("backup", sizeBytes)
 		uploads.startUpload(func() (File, error) { return a.uploadFile(ctx, upload.base.FirstSequence, content) })
 	}}
 	content, abortTransfer := a.StartBackup(ctx)

@@ -157,6 +157,38 @@ func TestRetentionDeletesOnlyWhatNoKeptPointNeeds(t *testing.T) {
 	f.requireAllPoints(status)
 }
 
+// The archiver stops at its first deletion, so the manifests show how long the expired files have stayed.
+func TestExpiredFilesOutlastARestore(t *testing.T) {
+	t.Parallel()
+	const retention = 300 * time.Millisecond
+	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
+	f.startLoad()
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	require.NoError(t, f.runArchiver(ctx, keepingStore{f.Store, cancel}, retention))
+
+	newest := f.waitForStatus(func(archive.Status) bool { return true }).Newest
+	for sequence := newest.Sequence; ; sequence-- {
+		point, err := f.SelectPoint(f.ctx, sequence-1, nil)
+		require.NoError(t, err)
+		if point.OldestSequence == 1 {
+			require.GreaterOrEqual(t, newest.Time.Sub(point.Time), retention)
+			return
+		}
+	}
+}
+
+// keepingStore stops its archiver instead of deleting an object.
+type keepingStore struct {
+	objectstore.Store
+	stopArchiver context.CancelFunc
+}
+
+func (s keepingStore) DeleteObject(context.Context, string) error {
+	s.stopArchiver()
+	return errInjected
+}
+
 func TestStalledStoreDelaysNoWriteAndLeavesNoGap(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, localcluster.Config{}, t.TempDir())
