@@ -36,6 +36,8 @@ type devLayout struct {
 	BasePort  int `json:"basePort"`
 	// ProxyCount may differ between runs. The proxies' ports follow the nodes'.
 	ProxyCount int `json:"-"`
+	// HasKubernetes may differ too. The API server's port is the last. IsTemporary deletes the data at the end.
+	HasKubernetes, IsTemporary bool `json:"-"`
 }
 
 func newDevCommand() *cobra.Command {
@@ -46,11 +48,23 @@ func newDevCommand() *cobra.Command {
 		Short: "Run a local cluster until Ctrl-C",
 		Long: "Run a cluster of separate processes on loopback, with real fsyncs, until Ctrl-C.\n\n" +
 			"The data is kept for the next run. Each node takes three consecutive ports: client, peer and metrics.\n" +
-			"Each proxy takes two further ports: client and metrics.",
-		Example: "  revstore dev --nodes 3 -- --history-retention 10m",
-		RunE: func(command *cobra.Command, serveFlags []string) error {
+			"Each proxy takes two further ports: client and metrics.\n\n" +
+			"--kubernetes takes one more port. Without --data-dir, it keeps no data.",
+		Example: "  revstore dev --nodes 3 -- --history-retention 10m\n  revstore dev --kubernetes",
+		RunE: func(command *cobra.Command, serveFlags []string) (err error) {
 			if len(serveFlags) > 0 && command.ArgsLenAtDash() != 0 {
 				return fmt.Errorf("unexpected argument %q; flags for the nodes follow --", serveFlags[0])
+			}
+			if layout.HasKubernetes {
+				if err := checkKubernetesPrograms(); err != nil {
+					return err
+				}
+			}
+			if layout.IsTemporary = layout.HasKubernetes && !command.Flags().Changed("data-dir"); layout.IsTemporary {
+				if directory, err = os.MkdirTemp("", "revstore-dev-"); err != nil {
+					return err
+				}
+				defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 			}
 			if err := layout.adoptStoredLayout(directory, command.Flags().Changed); err != nil {
 				return err
@@ -62,6 +76,8 @@ func newDevCommand() *cobra.Command {
 	command.Flags().IntVar(&layout.ProxyCount, "proxies", 0, "number of proxies")
 	command.Flags().StringVar(&directory, "data-dir", "revstore-data", "directory for the data and logs of all nodes")
 	command.Flags().IntVar(&layout.BasePort, "base-port", defaultBasePort, "client port of the first node")
+	command.Flags().BoolVar(&layout.HasKubernetes, "kubernetes", false,
+		"also run kube-apiserver and kube-controller-manager from PATH, with a sample application")
 	return command
 }
 
@@ -74,6 +90,9 @@ func (l *devLayout) adoptStoredLayout(directory string, isFlagSet func(name stri
 		return fmt.Errorf("--proxies is %d, expected 0 to %d", l.ProxyCount, maxDevProxyCount)
 	}
 	maxBasePort := math.MaxUint16 + 1 - localcluster.PortsPerMember*l.NodeCount - localcluster.PortsPerProxy*l.ProxyCount
+	if l.HasKubernetes {
+		maxBasePort--
+	}
 	if l.BasePort < 1 || l.BasePort > maxBasePort {
 		return fmt.Errorf("--base-port is %d, expected 1 to %d", l.BasePort, maxBasePort)
 	}
@@ -122,6 +141,12 @@ func runDevCluster(ctx context.Context, output io.Writer, directory string, layo
 	if err == nil {
 		err = startDevProxies(startCtx, cluster, layout.ProxyCount)
 	}
+	var plane *localcluster.ControlPlane
+	defer func() { _ = plane.Close() }()
+	if err == nil && layout.HasKubernetes {
+		fmt.Fprintln(output, "Starting Kubernetes.")
+		plane, err = startDevKubernetes(startCtx, cluster, directory)
+	}
 	switch {
 	case errors.Is(err, localcluster.ErrPortUnavailable):
 		return fmt.Errorf(`%w; stop the program that uses it (etcd or another "revstore dev"?), or pass --base-port`, err)
@@ -133,7 +158,7 @@ func runDevCluster(ctx context.Context, output io.Writer, directory string, layo
 	if err := layout.saveLayout(directory); err != nil {
 		return err
 	}
-	printDevCluster(output, cluster, directory, layout)
+	printDevCluster(output, cluster, plane, directory, layout)
 
 	// A killed node is left down, so that failover can be tried.
 	servers := cluster.GetServers()
@@ -145,13 +170,23 @@ func runDevCluster(ctx context.Context, output io.Writer, directory string, layo
 			exited <- server
 		}()
 	}
+	var planeExited <-chan error
+	if plane != nil {
+		planeExited = plane.WatchExits()
+	}
 	for range servers {
 		select {
+		case err := <-planeExited:
+			return err
 		case server := <-exited:
 			fmt.Fprintf(output, "\n%s has exited; its log is %s\n", server.Name, server.LogPath)
 		case <-ctx.Done():
+			if layout.IsTemporary {
+				fmt.Fprintln(output, "\nStopping, and deleting the data.")
+				return nil
+			}
 			fmt.Fprintf(output, "\nStopping. The data stays in %s.\n", directory)
-			return cluster.Stop()
+			return errors.Join(plane.Close(), cluster.Stop())
 		}
 	}
 	return errors.New("all nodes have exited")
@@ -197,7 +232,14 @@ func startDevProxies(ctx context.Context, cluster *localcluster.Cluster, proxyCo
 
 func hasExited(server *localcluster.Server) bool { return !server.GetProcess().IsRunning() }
 
-func printDevCluster(output io.Writer, cluster *localcluster.Cluster, directory string, layout devLayout) {
+// printDevCluster takes a nil plane without --kubernetes.
+func printDevCluster(
+	output io.Writer,
+	cluster *localcluster.Cluster,
+	plane *localcluster.ControlPlane,
+	directory string,
+	layout devLayout,
+) {
 	fmt.Fprintf(output, "revstore is ready. Data and logs are in %s.\n\n", directory)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "  NODE\tENDPOINT\tPID")
@@ -215,7 +257,12 @@ func printDevCluster(output io.Writer, cluster *localcluster.Cluster, directory 
 	if layout.BasePort != defaultBasePort || hasExited(cluster.GetServers()[0]) {
 		endpointsFlag = " --endpoints " + cmp.Or(endpoints...)
 	}
-	fmt.Fprintf(output, "\nAll endpoints: %s\n\nTry, in another terminal:\n\n", strings.Join(endpoints, ","))
-	fmt.Fprintf(output, "  revctl%[1]s put greeting hello\n  revctl%[1]s history greeting\n", endpointsFlag)
+	fmt.Fprintf(output, "\nAll endpoints: %s\n\n", strings.Join(endpoints, ","))
+	if plane != nil {
+		printDevKubernetes(output, plane)
+	} else {
+		fmt.Fprint(output, "Try, in another terminal:\n\n")
+		fmt.Fprintf(output, "  revctl%[1]s put greeting hello\n  revctl%[1]s history greeting\n", endpointsFlag)
+	}
 	fmt.Fprintln(output, "\nPress Ctrl-C to stop.")
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -29,6 +28,7 @@ const (
 // at rest, so that tests have both encrypted and plain values.
 type controlPlane struct {
 	cluster   *localcluster.Cluster
+	programs  *localcluster.ControlPlane
 	directory string
 	// environment configures kubectl and revctl.
 	environment []string
@@ -41,55 +41,44 @@ func startControlPlane(t *testing.T, cluster *localcluster.Cluster, extraArgumen
 }
 
 func startControllers(t *testing.T, plane *controlPlane) {
-	certificates := plane.cluster.Certificates
-	plane.startProcess(t, "kube-controller-manager", "--kubeconfig="+filepath.Join(plane.directory, "kubeconfig"), "--secure-port=0",
-		"--root-ca-file="+certificates.CAFile, "--service-account-private-key-file="+certificates.KeyFile,
-		"--flex-volume-plugin-dir="+filepath.Join(plane.directory, "plugins"),
-		"--kube-api-qps=500", "--kube-api-burst=1000", "--concurrent-namespace-syncs=20")
-	admin := &operator{t: t, plane: plane}
-	admin.waitForOutput("kubectl get serviceaccount/default -o name", "serviceaccount/default")
+	require.NoError(t, plane.programs.StartControllers(clustertest.NewContext(t)))
+}
+
+func findControlPlanePrograms(t *testing.T) {
+	for _, program := range localcluster.ControlPlanePrograms {
+		clustertest.FindTool(t, program)
+	}
+}
+
+// formatPathVariable returns the PATH that includes revctl.
+func formatPathVariable(t *testing.T) string {
+	directory := filepath.Dir(clustertest.BuildProgram(t, "revctl"))
+	return "PATH=" + directory + string(os.PathListSeparator) + os.Getenv("PATH")
 }
 
 // startAPIServer starts a control plane without controllers. extraArguments override the API server's other flags.
 // If the cluster has proxies, the API server and revctl use only the last.
 func startAPIServer(t *testing.T, cluster *localcluster.Cluster, extraArguments ...string) *controlPlane {
-	for _, tool := range []string{"kube-apiserver", "kube-controller-manager", "kubectl"} {
-		clustertest.FindTool(t, tool)
-	}
+	findControlPlanePrograms(t)
 	plane := &controlPlane{cluster: cluster, directory: t.TempDir()}
-	address, release, err := localcluster.ReserveAddress()
+	programs, err := cluster.PrepareControlPlane(plane.directory)
 	require.NoError(t, err)
-	t.Cleanup(release)
-	host, port, err := net.SplitHostPort(address)
-	require.NoError(t, err)
-	certificates, endpoints, token := plane.cluster.Certificates, strings.Join(plane.cluster.GetEndpoints(), ","), rand.Text()
-	for _, proxy := range cluster.GetProxies() {
-		endpoints = proxy.ClientURL
-	}
-	kubeconfig := plane.writeFile(t, "kubeconfig", fmt.Sprintf(`{apiVersion: v1, kind: Config, current-context: test,
-  clusters: [{name: test, cluster: {server: "https://%s", certificate-authority: %q}}],
-  users: [{name: test, user: {token: %q}}], contexts: [{name: test, context: {cluster: test, user: test}}]}`,
-		address, certificates.CAFile, token))
-	plane.environment = []string{
-		"PATH=" + filepath.Dir(clustertest.BuildProgram(t, "revctl")) + string(os.PathListSeparator) + os.Getenv("PATH"),
-		"HOME=" + plane.directory, "KUBECONFIG=" + kubeconfig, "ETCDCTL_ENDPOINTS=" + endpoints,
-		"ETCDCTL_CACERT=" + certificates.CAFile, "ETCDCTL_CERT=" + certificates.CertFile, "ETCDCTL_KEY=" + certificates.KeyFile,
+	t.Cleanup(func() {
+		for program, process := range programs.Processes {
+			stopProcess(t, program, process, programs.GetLogPath(program))
+		}
+	})
+	certificates := cluster.Certificates
+	plane.programs, plane.environment = programs, []string{
+		formatPathVariable(t), "HOME=" + plane.directory, "KUBECONFIG=" + programs.Kubeconfig,
+		"ETCDCTL_ENDPOINTS=" + strings.Join(programs.StoreEndpoints, ","), "ETCDCTL_CACERT=" + certificates.CAFile,
+		"ETCDCTL_CERT=" + certificates.CertFile, "ETCDCTL_KEY=" + certificates.KeyFile,
 	}
 	encryption := fmt.Sprintf(`{apiVersion: apiserver.config.k8s.io/v1, kind: EncryptionConfiguration,
   resources: [{resources: [podtemplates], providers: [{aescbc: {keys: [{name: test, secret: %q}]}}]}]}`,
 		base64.StdEncoding.EncodeToString([]byte(rand.Text()[:16])))
-	plane.startProcess(t, "kube-apiserver", append([]string{
-		"--etcd-servers=" + endpoints, "--etcd-cafile=" + certificates.CAFile,
-		"--etcd-certfile=" + certificates.CertFile, "--etcd-keyfile=" + certificates.KeyFile,
-		"--bind-address=" + host, "--advertise-address=" + host, "--secure-port=" + port, "--endpoint-reconciler-type=none",
-		"--tls-cert-file=" + certificates.CertFile, "--tls-private-key-file=" + certificates.KeyFile,
-		"--token-auth-file=" + plane.writeFile(t, "tokens", token+",admin,admin,system:masters\n"), "--authorization-mode=RBAC",
-		"--service-account-issuer=https://localhost", "--service-account-key-file=" + certificates.CertFile,
-		"--service-account-signing-key-file=" + certificates.KeyFile, "--service-cluster-ip-range=10.96.0.0/16",
-		"--encryption-provider-config=" + plane.writeFile(t, "encryption", "# YAML\n"+encryption),
-	}, extraArguments...)...)
-	admin := &operator{t: t, plane: plane}
-	admin.waitForOutput("kubectl get --raw /readyz", "ok")
+	arguments := []string{"--encryption-provider-config=" + plane.writeFile(t, "encryption", "# YAML\n"+encryption)}
+	require.NoError(t, programs.StartAPIServer(clustertest.NewContext(t), append(arguments, extraArguments...)...))
 	return plane
 }
 
@@ -105,14 +94,16 @@ func (p *controlPlane) startProcess(t *testing.T, program string, arguments ...s
 		Binary: program, Arguments: arguments, Environment: p.environment, LogPath: logPath,
 	})
 	require.NoError(t, err)
-	t.Cleanup(func() {
-		assert.True(t, process.IsRunning(), "%s exited before the end of the test", program)
-		assert.NoError(t, process.Kill())
-		if t.Failed() {
-			t.Logf("log of %s:\n%s", program, localcluster.ReadLogTail(logPath, failureLogBytes))
-		}
-	})
+	t.Cleanup(func() { stopProcess(t, program, process, logPath) })
 	return logPath
+}
+
+func stopProcess(t *testing.T, program string, process *localcluster.Process, logPath string) {
+	assert.True(t, process.IsRunning(), "%s exited before the end of the test", program)
+	assert.NoError(t, process.Kill())
+	if t.Failed() {
+		t.Logf("log of %s:\n%s", program, localcluster.ReadLogTail(logPath, failureLogBytes))
+	}
 }
 
 // operator runs shell commands against the control plane, with $NS set to the test's own namespace.
