@@ -16,6 +16,7 @@ import (
 
 const (
 	helmNameAnnotation = "meta.helm.sh/release-name"
+	helmRecordPrefix   = "sh.helm.release.v1."
 	// maxHelmRecordBytes bounds the decompressed content of a record.
 	maxHelmRecordBytes = 64 << 20
 )
@@ -29,7 +30,7 @@ type HelmRelease struct{ Namespace, Name string }
 
 // ListRecordPrefixes returns the Refs whose keys are prefixes of those of the records.
 func (r HelmRelease) ListRecordPrefixes(prefix string) []Ref {
-	ref := Ref{Prefix: prefix, Path: PathSecrets, Namespace: r.Namespace, Name: "sh.helm.release.v1." + r.Name + ".v"}
+	ref := Ref{Prefix: prefix, Path: PathSecrets, Namespace: r.Namespace, Name: helmRecordPrefix + r.Name + ".v"}
 	return []Ref{ref, ref.ReplacePath(PathConfigMaps)}
 }
 
@@ -44,10 +45,18 @@ func (r HelmRelease) GetRecordNumber(ref Ref) uint64 {
 	return 0
 }
 
+// FindHelmRelease returns the release for which Helm has annotated object, which may be nil.
+func FindHelmRelease(object *Object) (release HelmRelease, isFound bool) {
+	if object != nil {
+		annotations := object.Metadata.GetAnnotations()
+		release = HelmRelease{annotations[helmNamespaceAnnotation], annotations[helmNameAnnotation]}
+	}
+	return release, release.Name != ""
+}
+
 func (r HelmRelease) containsObject(object *Object) bool {
-	annotations := object.Metadata.GetAnnotations()
-	return annotations[helmNameAnnotation] == r.Name && annotations[helmNamespaceAnnotation] == r.Namespace ||
-		r.GetRecordNumber(object.InferRef("", "")) != 0
+	release, _ := FindHelmRelease(object)
+	return release == r || r.GetRecordNumber(object.InferRef("", "")) != 0
 }
 
 // IsConfinedTo reports whether the manifest in record names no other namespace than that of the release.

@@ -30,7 +30,8 @@ var (
 )
 
 const (
-	objectsPerNamespace = 1000
+	objectsPerNamespace      = 1000
+	operationsPerTransaction = 100
 	// largeNamespaceCount namespaces' worth of objects are in the Namespace "team-0".
 	largeNamespaceCount = 10
 )
@@ -67,7 +68,6 @@ func newObjectPut(key string, object runtime.Object) clientv3.Op {
 }
 
 func writeAll(b *testing.B, connection *clientv3.Client, count int, newOperation func(index int) clientv3.Op) {
-	const operationsPerTransaction = 100
 	var group errgroup.Group
 	group.SetLimit(8)
 	for start := 0; start < count; start += operationsPerTransaction {
@@ -85,7 +85,7 @@ func writeAll(b *testing.B, connection *clientv3.Client, count int, newOperation
 
 // loadStore writes the objects and, after the returned TIME, 0.6 updates per object: for 2 million objects, that is
 // 10 minutes at 2,000 writes/s.
-func loadStore(b *testing.B, connection *clientv3.Client, objectCount int) (since string) {
+func loadStore(b *testing.B, connection *clientv3.Client, objectCount int) (since string, upgradeRevision int64) {
 	newNamespacePut := func(index int) clientv3.Op {
 		namespace := &corev1.Namespace{ObjectMeta: kubetest.NewMetadata(fmt.Sprint("team-", index))}
 		namespace.Namespace = metav1.NamespaceNone
@@ -95,17 +95,18 @@ func loadStore(b *testing.B, connection *clientv3.Client, objectCount int) (sinc
 	writeAll(b, connection, objectCount, func(index int) clientv3.Op { return newBenchmarkPut(index, 0) })
 	deletedKeys := []string{"/registry/configmaps/team-1/object-10002", "/registry/namespaces/team-2"}
 	writeAll(b, connection, len(deletedKeys), func(index int) clientv3.Op { return clientv3.OpDelete(deletedKeys[index]) })
+	upgradeRevision = writeRelease(b, connection)
 	since = time.Now().Format(time.RFC3339Nano)
 	const stride = 1_000_003 // A prime, which spreads the updates over all namespaces.
 	writeAll(b, connection, objectCount*6/10, func(index int) clientv3.Op { return newBenchmarkPut(index*stride%objectCount, 1) })
-	return since
+	return since, upgradeRevision
 }
 
 // BenchmarkLargeStore times whole commands on one member, without the start of the process.
 func BenchmarkLargeStore(b *testing.B) {
 	cluster := clustertest.StartCluster(b, localcluster.Config{})
 	connection := clustertest.NewClient(b, cluster)
-	since := loadStore(b, connection, *benchmarkObjectCount)
+	since, upgradeRevision := loadStore(b, connection, *benchmarkObjectCount)
 	backupPath := filepath.Join(b.TempDir(), "backup")
 	var saveOutput bytes.Buffer
 	exitCode := revctl.Run(b.Context(), []string{"snapshot", "save", backupPath, "--endpoints", cluster.GetEndpoints()[0]}, nil, &saveOutput, &saveOutput)
@@ -121,7 +122,7 @@ func BenchmarkLargeStore(b *testing.B) {
 		_, err := connection.Txn(b.Context()).Then(append(deletes, clientv3.OpDelete("/registry/namespaces/team-0"))...).Commit()
 		require.NoError(b, err)
 	}
-	version := 1
+	version, updateRevisionCount := 1, int64(*benchmarkObjectCount*6/10/operationsPerTransaction)
 	updateNamespace := func() {
 		version++
 		writeAll(b, connection, largeNamespaceCount*objectsPerNamespace, func(index int) clientv3.Op { return newBenchmarkPut(index, version) })
@@ -141,6 +142,21 @@ func BenchmarkLargeStore(b *testing.B) {
 		{"PlanNamespace", "restore ns/team-7 --dry-run --at " + since, " update, 1 unchanged", nil},
 		{"ReleaseChanges", "changes -n team-7 -l release=3 --since " + since, "metadata.labels.version", nil},
 		{"PlanRelease", "restore -n team-7 -l release=3 --dry-run --at " + since, " update.", nil},
+		{"PlanRevert", fmt.Sprint("revert --dry-run ", upgradeRevision), "keeps spec.replicas", nil},
+		{"PlanRevertOfLastChange", "revert deploy/web-0 -n team-3 --dry-run", "12 -> 3", nil},
+		{"PlanRevertOfDeletion", "revert cm/object-10002 -n team-1 --dry-run", "Plan: ", nil},
+		{"PlanRevertOfRelease", "revert --helm-release web -n team-3 --dry-run", "101 update, 1 delete", nil},
+		{
+			"PlanRevertOfNamespace",
+			fmt.Sprintf("revert %d..%d -n team-7 --dry-run", upgradeRevision, upgradeRevision+updateRevisionCount),
+			" update.", nil,
+		},
+		{
+			"PlanRestoreOfRelease",
+			fmt.Sprint("restore --helm-release web -n team-3 --dry-run --revision ", upgradeRevision),
+			"101 update, 1 delete", nil,
+		},
+		{"PlanKeep", "restore ns/team-7 --dry-run --keep metadata.labels --at " + since, "Nothing to restore", nil},
 		{"GetFromBackup", "get cm/object-3 -n team-0 --from-backup " + backupPath, "kind: ConfigMap", nil},
 		{"PlanFromBackup", "restore ns/team-7 --dry-run --from-backup " + backupPath + " --at " + since, " update, 1 unchanged", nil},
 		{"PlanOldObjectUndelete", "undelete cm/object-10002 -n team-1 --dry-run", "Plan: ", nil},

@@ -84,6 +84,9 @@ func (a *app) alignWithHelm(ctx context.Context, selected *target, options *rest
 	case request.Undelete:
 		return errors.New("undelete would recreate the records as they were during the uninstall; " +
 			"use \"revctl revert --helm-release\"")
+	case options.skipsConflicts:
+		return errors.New("with --skip-conflicts, Helm's record would not describe the objects; " +
+			"--keep or --exclude resolves each conflict")
 	case options.isRevert && request.LastReverted == 0 && len(operations) == 0:
 		return fmt.Errorf("%s: the history window has no install, upgrade, rollback or uninstall", selected)
 	case options.isRevert && request.LastReverted == 0:
@@ -112,14 +115,20 @@ func (a *app) alignWithHelm(ctx context.Context, selected *target, options *rest
 	return nil
 }
 
-// checkHelmRecords fails if planned would write some of the records of release and not others, which --skip-conflicts
-// must not do either.
-func checkHelmRecords(release *kube.HelmRelease, planned *apply.Plan) error {
+// explainHelmSteps adds the remedy to a record's conflict, and warns if a revert writes a release without its records.
+func (a *app) explainHelmSteps(selected *target, options restoreOptions, planned *apply.Plan) {
+	release, isNoted := selected.filter.Release, map[kube.HelmRelease]bool{}
 	for _, step := range planned.Steps {
-		if release != nil && step.Action == kube.ActionConflict && release.GetRecordNumber(step.Ref) != 0 {
-			return fmt.Errorf("%s: %s\nIf Helm has changed the release again, revert that operation too, or use "+
-				"\"revctl restore --helm-release\"", step.Ref, strings.Join(step.Details, "; "))
+		owner, isOwned := kube.FindHelmRelease(cmp.Or(step.Source, step.Live).GetObject())
+		switch {
+		case release != nil && step.Action == kube.ActionConflict && release.GetRecordNumber(step.Ref) != 0:
+			step.SetAction(kube.ActionConflict,
+				"the release has been changed again; revert that operation too, or use restore (%s)",
+				strings.Join(step.Details, "; "))
+		case release == nil && options.isRevert && step.Action.IsWrite() && isOwned && !isNoted[owner]:
+			isNoted[owner] = true
+			a.printNote("%s belongs to a Helm release. If Helm made the change, --helm-release %s -n %s also reverts "+
+				"its record.", step.Ref, owner.Name, owner.Namespace)
 		}
 	}
-	return nil
 }

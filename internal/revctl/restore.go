@@ -150,7 +150,7 @@ func (a *app) runRestore(ctx context.Context, options restoreOptions, arguments 
 	}
 	plan, err := a.planWithAnswers(ctx, &options.request)
 	if err == nil {
-		err = checkHelmRecords(selected.filter.Release, plan)
+		a.explainHelmSteps(selected, options, plan)
 	}
 	switch {
 	case errors.Is(err, apply.ErrNoObjects) && selected.isRawKey:
@@ -333,7 +333,7 @@ func (a *app) reviewPlan(ctx context.Context, selected *target, options restoreO
 			cause = formatCount(conflictCount, "object") + " cannot be restored safely, and " + cause
 		}
 		err = fmt.Errorf("%s, so nothing was changed; repeat the command with one answer for each choice", cause)
-	case conflictCount > 0 && writeCount == 0:
+	case conflictCount > 0 && (writeCount == 0 || selected.filter.Release != nil):
 		err = fmt.Errorf("%s cannot be restored safely, so nothing was changed", formatCount(conflictCount, "object"))
 	case conflictCount > 0 && !options.skipsConflicts:
 		err = fmt.Errorf("%s cannot be restored safely, so nothing was changed; --skip-conflicts restores the other %d",
