@@ -16,7 +16,7 @@ metadata: {name: "revstore:rewind-apiserver", namespace: kube-system}
 roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: extension-apiserver-authentication-reader}
 subjects: [{kind: ServiceAccount, name: rewind-apiserver, namespace: kube-system}]
 ---
-# The history of the objects that a subject may get or list, except Secrets. It is not aggregated to view, edit or admin.
+# The history of the objects that a subject may get or list, except Secrets. No default role includes it.
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole
 metadata: {name: "revstore:history-reader"}

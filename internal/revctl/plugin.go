@@ -45,7 +45,7 @@ const (
 var pluginFlagNames = []string{
 	"namespace", "selector", "exclude", "since", "until", "manager", "limit", "hide-status", "all", "watch", "summary",
 	"from", "to", "show-managed-fields", "show-secrets", "revision", "at", "dry-run", "skip-conflicts", "object-only",
-	"include", "repeat-work", "keep-outcome", "wait", "prune", "overwrite-recreated", "written-in",
+	"include", "repeat-work", "keep-outcome", "wait", "prune", "overwrite-recreated", "written-in", "keep",
 }
 
 // pluginHints adapts the messages that suggest a command which the plugin also has.
@@ -55,7 +55,13 @@ var pluginHints = strings.NewReplacer(
 )
 
 // RunPlugin is Run for "kubectl rewind".
-func RunPlugin(ctx context.Context, gateway Gateway, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+func RunPlugin(
+	ctx context.Context,
+	gateway Gateway,
+	arguments []string,
+	stdin io.Reader,
+	stdout, stderr io.Writer,
+) int {
 	a := &app{stdin: stdin, stdout: stdout, stderr: stderr, gateway: gateway}
 	a.connection.isWithoutQuorum = true
 	return a.executeCommand(ctx, a.newPluginCommand(), arguments)

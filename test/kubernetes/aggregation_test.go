@@ -67,13 +67,24 @@ func (p *aggregatedPlane) startRewindServer(t *testing.T, extraArguments []strin
 	).Replace(string(manifest))))
 
 	var deployment appsv1.Deployment
-	require.NoError(t, yaml.Unmarshal([]byte(admin.runScript("kubectl get deploy/rewind-apiserver -n kube-system -o json")),
-		&deployment))
+	require.NoError(
+		t,
+		yaml.Unmarshal([]byte(admin.runScript("kubectl get deploy/rewind-apiserver -n kube-system -o json")),
+			&deployment),
+	)
 	command, storeFiles := deployment.Spec.Template.Spec.Containers[0].Command, p.cluster.Certificates
 	localize := strings.NewReplacer(
-		"/etc/rewind/tls", filepath.Dir(servingFiles.CertFile), "/etc/rewind/store/ca.crt", storeFiles.CAFile,
-		"/etc/rewind/store/client.crt", storeFiles.CertFile, "/etc/rewind/store/client.key", storeFiles.KeyFile,
-		"https://10.0.0.1:2379,https://10.0.0.2:2379,https://10.0.0.3:2379", strings.Join(p.cluster.GetEndpoints(), ","))
+		"/etc/rewind/tls",
+		filepath.Dir(servingFiles.CertFile),
+		"/etc/rewind/store/ca.crt",
+		storeFiles.CAFile,
+		"/etc/rewind/store/client.crt",
+		storeFiles.CertFile,
+		"/etc/rewind/store/client.key",
+		storeFiles.KeyFile,
+		"https://10.0.0.1:2379,https://10.0.0.2:2379,https://10.0.0.3:2379",
+		strings.Join(p.cluster.GetEndpoints(), ","),
+	)
 	arguments := strings.Fields(localize.Replace(strings.Join(command[1:], " ")))
 	require.NotContains(t, strings.Join(arguments, " "), "10.0.0.")
 	token, err := admin.executeScript("kubectl create token rewind-apiserver -n kube-system")
@@ -108,7 +119,9 @@ func (p *aggregatedPlane) newUser(admin *operator, suffix string, clusterRoles .
 	kubeconfig := p.writeKubeconfig(t,
 		fmt.Sprintf("{client-certificate: %q, client-key: %q}", files.CertFile, files.KeyFile), admin.namespace)
 	for _, role := range clusterRoles {
-		admin.runScript(fmt.Sprintf("kubectl create rolebinding %s-%s -n $NS --clusterrole=%[2]s --user=%s", suffix, role, name))
+		admin.runScript(
+			fmt.Sprintf("kubectl create rolebinding %s-%s -n $NS --clusterrole=%[2]s --user=%s", suffix, role, name),
+		)
 	}
 	userPlane := *p.controlPlane
 	userPlane.environment = []string{p.environment[0], "HOME=" + t.TempDir(), "KUBECONFIG=" + kubeconfig}

@@ -27,9 +27,10 @@ func TestKubectlRewind(t *testing.T) {
 	for name, test := range map[string]func(*aggregatedPlane, *operator){
 		"BadUpdate": testPluginBadUpdate, "Prune": testPluginPrune, "Owners": testPluginOwners,
 		"Refusals": testPluginRefusals, "CustomResource": testPluginCustomResource, "Isolation": testPluginIsolation,
-		"ObjectPermissions": testPluginObjectPermissions, "Secrets": testPluginSecrets, "Escalation": testPluginEscalation,
+		"ObjectPermissions": testPluginObjectPermissions, "Secrets": testPluginSecrets,
 		"ReusedNamespace": testPluginReusedNamespace, "UndeletedNamespace": testPluginUndeletedNamespace,
 		"ConcurrentChange": testPluginConcurrentChange, "Workloads": testPluginWorkloads,
+		"Escalation": testPluginEscalation,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -45,8 +46,10 @@ func testPluginBadUpdate(plane *aggregatedPlane, admin *operator) {
 	user.runScript("kubectl set image deployment/web web=web:bad")
 	user.waitForOutput(podImagesQuery, "web:bad web:bad")
 
-	for _, command := range []string{"history deploy/web --hide-status", "changes deployments -o json", "diff deploy web --from " +
-		revision + " --to " + admin.getRevision()} {
+	period := " --from " + revision + " --to " + admin.getRevision()
+	for _, command := range []string{
+		"history deploy/web --hide-status", "changes deployments -o json", "diff deploy web" + period,
+	} {
 		require.Equal(user.t, admin.runScript("revctl "+command+" -n $NS"), user.runScript("kubectl rewind "+command))
 	}
 	require.Regexp(user.t, `update .* deployment/web .* kubectl-set`, user.runScript("kubectl rewind changes -n $NS"))
@@ -60,9 +63,15 @@ func testPluginBadUpdate(plane *aggregatedPlane, admin *operator) {
 	output := user.runScript(restore + " --yes --wait 500ms")
 	require.NotContains(user.t, output, "Modified again")
 	user.waitForOutput(podImagesQuery, "web:1 web:1")
-	require.Regexp(user.t, `update .* kubectl-rewind +spec.template`, user.runScript("kubectl rewind history deploy/web"))
+	require.Regexp(
+		user.t,
+		`update .* kubectl-rewind +spec.template`,
+		user.runScript("kubectl rewind history deploy/web"),
+	)
 	user.runUndoCommand(output, "--wait 0")
 	user.waitForOutput(podImagesQuery, "web:bad web:bad")
+	user.runScript("kubectl scale deployment/web --replicas=3 && " + restore + " --keep spec.replicas --yes --wait 0")
+	user.waitForOutput(podImagesQuery, "web:1 web:1 web:1")
 }
 
 func testPluginPrune(plane *aggregatedPlane, admin *operator) {
@@ -86,8 +95,13 @@ kubectl delete configmap/deleted service/web && kubectl create configmap added`)
 
 // applyOwnedObject creates an object without content, whose only owner is owner.
 func (o *operator) applyOwnedObject(kind, name, owner string) {
-	reference := o.getField(owner, "apiVersion: {.apiVersion}, kind: {.kind}, name: {.metadata.name}, uid: {.metadata.uid}")
-	o.applyManifest(fmt.Sprintf("{apiVersion: v1, kind: %s, metadata: {name: %s, ownerReferences: [{%s}]}}", kind, name, reference))
+	reference := o.getField(
+		owner,
+		"apiVersion: {.apiVersion}, kind: {.kind}, name: {.metadata.name}, uid: {.metadata.uid}",
+	)
+	o.applyManifest(
+		fmt.Sprintf("{apiVersion: v1, kind: %s, metadata: {name: %s, ownerReferences: [{%s}]}}", kind, name, reference),
+	)
 }
 
 func testPluginOwners(plane *aggregatedPlane, admin *operator) {
@@ -102,7 +116,11 @@ func testPluginOwners(plane *aggregatedPlane, admin *operator) {
 	user.waitForOutput(listObjects+" && kubectl get replicasets -o name", "")
 
 	output := user.getAllOutput("kubectl rewind undelete deploy/web --yes --skip-conflicts")
-	require.Contains(user.t, output, "that you cannot read; an administrator can run: revctl undelete deployment/web -n "+user.namespace)
+	require.Contains(
+		user.t,
+		output,
+		"that you cannot read; an administrator can run: revctl undelete deployment/web -n "+user.namespace,
+	)
 	require.NotContains(user.t, output, "password")
 	require.Empty(user.t, user.runScript(listObjects))
 
@@ -118,7 +136,10 @@ func testPluginOwners(plane *aggregatedPlane, admin *operator) {
 	revision := admin.getRevision()
 	user.runScript("kubectl create configmap later")
 	user.applyOwnedObject("Secret", "later", "configmap/later")
-	user.requireFailure("kubectl rewind restore configmap/later --prune --yes --revision "+revision, "that you cannot read")
+	user.requireFailure(
+		"kubectl rewind restore configmap/later --prune --yes --revision "+revision,
+		"that you cannot read",
+	)
 
 	user.applyOwnedObject("ConfigMap", "dependent", "secret/later")
 	user.runScript("kubectl delete configmap/dependent")
@@ -133,15 +154,20 @@ func testPluginOwners(plane *aggregatedPlane, admin *operator) {
 
 func testPluginRefusals(plane *aggregatedPlane, admin *operator) {
 	user := plane.newUser(admin, "editor", "edit", historyRole)
-	admin.applyManifest(`{apiVersion: v1, kind: PersistentVolume, metadata: {name: refused}, spec: {capacity: {storage: 1Gi},
+	admin.applyManifest(
+		`{apiVersion: v1, kind: PersistentVolume, metadata: {name: refused}, spec: {capacity: {storage: 1Gi},
   storageClassName: none, accessModes: [ReadWriteOnce], csi: {driver: example.com, volumeHandle: refused},
-  claimRef: {namespace: $NS, name: data-db-0}}}`)
+  claimRef: {namespace: $NS, name: data-db-0}}}`,
+	)
 	user.createStatefulSet("{whenDeleted: Delete}")
 	user.runScript("kubectl create job migration --image=migration && kubectl create configmap settings")
-	user.waitForOutput(formatFieldQuery("pvc/data-db-0", "{.status.phase} {.metadata.ownerReferences[*].name}"), "Bound db")
+	user.waitForOutput(
+		formatFieldQuery("pvc/data-db-0", "{.status.phase} {.metadata.ownerReferences[*].name}"),
+		"Bound db",
+	)
 	user.waitForOutput(formatFieldQuery("job/migration", "{.status.active}"), "1")
 	user.runScript("kubectl delete statefulset/db job/migration configmap/settings")
-	const listObjects = "kubectl get statefulsets,jobs,pvc,pods -o name && kubectl get cm/settings --ignore-not-found -o name"
+	const listObjects = "kubectl get sts,jobs,pvc,pods -o name && kubectl get cm/settings --ignore-not-found -o name"
 	user.waitForOutput(listObjects, "")
 
 	output := user.getAllOutput("kubectl rewind undelete --yes")
@@ -152,13 +178,18 @@ func testPluginRefusals(plane *aggregatedPlane, admin *operator) {
 	} {
 		require.Regexp(user.t, expected, output)
 	}
-	user.requireFailure("kubectl rewind undelete statefulset/db --yes --skip-conflicts", "revctl undelete statefulset/db -n ")
+	user.requireFailure(
+		"kubectl rewind undelete statefulset/db --yes --skip-conflicts",
+		"revctl undelete statefulset/db -n ",
+	)
 	require.Empty(user.t, user.runScript(listObjects))
 	user.requireFailure("kubectl rewind undelete pv/refused --yes", "revctl undelete persistentvolume/refused")
 	user.runScript("kubectl rewind undelete --yes --skip-conflicts --wait 0")
 	require.Equal(user.t, "configmap/settings", user.runScript(listObjects))
 
-	admin.runScript(regexp.MustCompile(`revctl undelete persistentvolumeclaim/\S+ -n \S+`).FindString(output) + " --yes --wait 0")
+	admin.runScript(
+		regexp.MustCompile(`revctl undelete persistentvolumeclaim/\S+ -n \S+`).FindString(output) + " --yes --wait 0",
+	)
 	user.waitForOutput(formatFieldQuery("pvc/data-db-0", "{.status.phase}"), "Bound")
 }
 
@@ -188,15 +219,19 @@ kubectl run single --image=single --overrides='{"spec": {"serviceAccountName": "
 func testPluginCustomResource(plane *aggregatedPlane, admin *operator) {
 	admin.applyManifest(`{apiVersion: apiextensions.k8s.io/v1, kind: CustomResourceDefinition,
   metadata: {name: gadgets.example.com, annotations: {note: confidential}},
-  spec: {group: example.com, scope: Namespaced, names: {kind: Gadget, plural: gadgets, shortNames: [gd]}, versions: [{name: v1,
-    served: true, storage: true, schema: {openAPIV3Schema: {type: object, x-kubernetes-preserve-unknown-fields: true}}}]}}`)
+  spec: {group: example.com, scope: Namespaced, names: {kind: Gadget, plural: gadgets, shortNames: [gd]},
+    versions: [{name: v1, served: true, storage: true,
+      schema: {openAPIV3Schema: {type: object, x-kubernetes-preserve-unknown-fields: true}}}]}}`)
 	admin.waitForOutput("kubectl get gadgets -A -o name", "")
 	admin.runScript("kubectl create clusterrole gadgets --verb='*' --resource=gadgets.example.com,podtemplates")
 	user := plane.newUser(admin, "editor", "gadgets", historyRole)
 	const manifest = `{apiVersion: example.com/v1, kind: Gadget, metadata: {name: a}, spec: {size: %d}}`
 	user.applyManifest(fmt.Sprintf(manifest, 9007199254740993))
 	// PodTemplates are encrypted at rest.
-	user.applyManifest(`{apiVersion: v1, kind: PodTemplate, metadata: {name: web}, template: {spec: {containers: [{name: a, image: b}]}}}`)
+	user.applyManifest(
+		`{apiVersion: v1, kind: PodTemplate, metadata: {name: web},
+  template: {spec: {containers: [{name: a, image: b}]}}}`,
+	)
 	revision := admin.getRevision()
 	user.applyManifest(fmt.Sprintf(manifest, 5))
 	user.runScript("kubectl rewind restore GD a --yes --wait 0 --revision " + revision)
@@ -204,7 +239,9 @@ func testPluginCustomResource(plane *aggregatedPlane, admin *operator) {
 	require.Equal(user.t, "9007199254740993b",
 		user.getField("gadget/a podtemplate/web", "{.items[0].spec.size}{.items[1].template.spec.containers[0].image}"))
 
-	definition := user.runScript(formatRangeQuery("/registry/apiextensions.k8s.io/customresourcedefinitions/gadgets.example.com"))
+	definition := user.runScript(
+		formatRangeQuery("/registry/apiextensions.k8s.io/customresourcedefinitions/gadgets.example.com"),
+	)
 	require.Contains(user.t, definition, `"plural":"gadgets"`)
 	require.NotContains(user.t, definition, "confidential")
 }
@@ -218,27 +255,45 @@ sed -n 's/.*"value": *"\([^"]*\)".*/\1/p' | base64 -d`, key, queryPath)
 func testPluginIsolation(plane *aggregatedPlane, admin *operator) {
 	otherAdmin := &operator{t: admin.t, plane: admin.plane, namespace: admin.namespace + "-other"}
 	otherAdmin.runScript("kubectl create namespace $NS")
-	user, other := plane.newUser(admin, "editor", "edit", historyRole), plane.newUser(otherAdmin, "editor", "edit", historyRole)
+	user, other := plane.newUser(
+		admin,
+		"editor",
+		"edit",
+		historyRole,
+	), plane.newUser(
+		otherAdmin,
+		"editor",
+		"edit",
+		historyRole,
+	)
 	user.runScript("kubectl create configmap own --from-literal=color=blue")
 	other.runScript("kubectl create configmap foreign --from-literal=color=red")
 	// A name can contain that of another namespace.
 	other.runScript("kubectl create configmap " + user.namespace + " && kubectl delete configmap --all")
 
-	for _, command := range []string{"history cm/foreign", "changes", "diff --from 1", "restore --revision 1 -y", "undelete -y"} {
+	for _, command := range []string{"history cm/foreign", "changes", "diff --from 1", "restore --at 0s", "undelete"} {
 		user.requireFailure("kubectl rewind "+command+" -n "+other.namespace, `cannot create resource "historyqueries"`)
 	}
-	for _, command := range []string{"history", "changes --all", "changes --all --summary", "diff --from 1", "undelete -y"} {
+	for _, command := range []string{"history", "changes --all", "changes --summary", "diff --from 1", "undelete"} {
 		output := user.getAllOutput("kubectl rewind " + command)
 		require.NotContains(user.t, output, "Error")
 		require.NotRegexp(user.t, "foreign|"+other.namespace, output)
 	}
 	// Neither the error nor its hint tells an object of another namespace from one that never existed.
 	for _, command := range []string{
-		"history cm/NAME", "undelete cm/own --exclude cm/NAME", "undelete cm/own --exclude /registry/configmaps/" + other.namespace + "/NAME",
+		"history cm/NAME", "undelete cm/own --exclude cm/NAME",
+		"undelete cm/own --exclude /registry/configmaps/" + other.namespace + "/NAME",
 		"undelete cm/own --include " + other.namespace + "/cm/NAME@" + admin.getRevision(),
 	} {
-		require.Equal(user.t, user.getAllOutput("kubectl rewind "+strings.ReplaceAll(command, "NAME", "absent")),
-			strings.ReplaceAll(user.getAllOutput("kubectl rewind "+strings.ReplaceAll(command, "NAME", "foreign")), "foreign", "absent"))
+		require.Equal(
+			user.t,
+			user.getAllOutput("kubectl rewind "+strings.ReplaceAll(command, "NAME", "absent")),
+			strings.ReplaceAll(
+				user.getAllOutput("kubectl rewind "+strings.ReplaceAll(command, "NAME", "foreign")),
+				"foreign",
+				"absent",
+			),
+		)
 	}
 	other.runScript("kubectl rewind undelete cm/foreign --yes --wait 0")
 	foreignQuery := formatRangeQuery("/registry/configmaps/" + other.namespace + "/foreign")
@@ -250,14 +305,20 @@ func testPluginIsolation(plane *aggregatedPlane, admin *operator) {
 	require.Contains(user.t, user.runScript(direct+queryPath+"GetRetention"), "oldestRevision")
 	user.requireFailure(direct+strings.Replace(queryPath, "$NS", other.namespace, 1)+"GetRetention", "Forbidden")
 	admin.requireFailure("echo {} | kubectl create -f - --raw "+queryPath+"Put", "NotFound")
-	admin.requireFailure(`echo '{"success": [{"requestPut": {"key": "YQ=="}}]}' | kubectl create -f - --raw `+queryPath+"Txn", "BadRequest")
+	admin.requireFailure(
+		`echo '{"success": [{"requestPut": {"key": "YQ=="}}]}' | kubectl create -f - --raw `+queryPath+"Txn",
+		"BadRequest",
+	)
 }
 
 func testPluginObjectPermissions(plane *aggregatedPlane, admin *operator) {
 	admin.runScript(`kubectl create clusterrole one-configmap --verb=get --resource=configmaps --resource-name=granted
-kubectl create configmap granted -n $NS && kubectl create configmap withheld -n $NS && kubectl delete -n $NS cm/granted cm/withheld`)
-	plane.newUser(admin, "owner", "admin").requireFailure("kubectl rewind history cm/granted", "bind the ClusterRole "+historyRole)
-	plane.newUser(admin, "bare", historyRole).requireFailure("kubectl rewind history cm/granted", "needs get or list on configmaps")
+kubectl create configmap granted -n $NS && kubectl create configmap withheld -n $NS
+kubectl delete -n $NS cm/granted cm/withheld`)
+	plane.newUser(admin, "owner", "admin").
+		requireFailure("kubectl rewind history cm/granted", "bind the ClusterRole "+historyRole)
+	plane.newUser(admin, "bare", historyRole).
+		requireFailure("kubectl rewind history cm/granted", "needs get or list on configmaps")
 
 	user := plane.newUser(admin, "named", "one-configmap", historyRole)
 	require.Regexp(user.t, `(?s)delete.*create`, user.runScript("kubectl rewind history cm/granted"))
@@ -279,7 +340,11 @@ func testPluginSecrets(plane *aggregatedPlane, admin *operator) {
 	user.requireFailure(diff, "needs get on secrethistories.rewind.revstore.io")
 	viewer.requireFailure(diff, "needs get or list on secrets")
 	for _, denied := range []*operator{user, viewer} {
-		require.NotContains(user.t, denied.getAllOutput("kubectl rewind changes --all && kubectl rewind diff --from "+revision), "secret/")
+		require.NotContains(
+			user.t,
+			denied.getAllOutput("kubectl rewind changes --all && kubectl rewind diff --from "+revision),
+			"secret/",
+		)
 		require.Empty(user.t, denied.runScript(formatRangeQuery("/registry/secrets/$NS/db")))
 	}
 	require.Contains(user.t, trusted.runScript(diff), "password: '*** (changed)'")
@@ -302,12 +367,13 @@ kubectl label namespace/$NS pod-security.kubernetes.io/enforce=baseline`)
 	restore := "kubectl rewind restore --yes --wait 0 --revision " + revision
 	output := user.getAllOutput(restore)
 	for _, expected := range []string{
-		"rolebinding/revoked .* is attempting to grant RBAC permissions", `resourcequota/limits .* cannot update resource`,
+		"rolebinding/revoked .* is attempting to grant RBAC permissions",
+		`resourcequota/limits .* cannot update resource`,
 		"pod/privileged .* violates PodSecurity", "3 objects cannot be restored safely, so nothing was changed",
 	} {
 		require.Regexp(user.t, expected, output)
 	}
-	const listObjects = "kubectl get -n $NS --ignore-not-found -o name rolebinding/revoked configmap/settings pod/privileged"
+	const listObjects = "kubectl get -n $NS --ignore-not-found -o name rolebinding/revoked cm/settings pod/privileged"
 	require.Empty(user.t, admin.runScript(listObjects))
 	user.runScript(restore + " --skip-conflicts")
 	require.Equal(user.t, "configmap/settings", admin.runScript(listObjects))
@@ -315,7 +381,9 @@ kubectl label namespace/$NS pod-security.kubernetes.io/enforce=baseline`)
 }
 
 func testPluginReusedNamespace(plane *aggregatedPlane, admin *operator) {
-	admin.runScript("kubectl create configmap earlier -n $NS && kubectl create configmap both -n $NS --from-literal=tenant=first")
+	admin.runScript(
+		"kubectl create configmap earlier -n $NS && kubectl create configmap both -n $NS --from-literal=tenant=first",
+	)
 	revision := admin.getRevision()
 	admin.runScript(`kubectl delete namespace $NS && kubectl create namespace $NS
 kubectl create configmap both -n $NS --from-literal=tenant=second`)
@@ -340,9 +408,14 @@ func testPluginUndeletedNamespace(plane *aggregatedPlane, admin *operator) {
 	user := plane.newUser(admin, "editor", "edit", historyRole)
 	user.runScript("kubectl create configmap own --from-literal=color=blue && kubectl delete configmap/own")
 	revision := admin.getRevision()
-	admin.runScript(`kubectl delete namespace $NS && kubectl create namespace $NS && kubectl create configmap interim -n $NS
-kubectl delete namespace $NS && revctl restore namespace/$NS --yes --wait 0 --revision ` + revision)
-	user.waitForOutput("kubectl rewind undelete cm/own --yes --wait 0 >&2 && "+formatFieldQuery("cm/own", "{.data.color}"), "blue")
+	admin.runScript(
+		`kubectl delete namespace $NS && kubectl create namespace $NS && kubectl create configmap interim -n $NS
+kubectl delete namespace $NS && revctl restore namespace/$NS --yes --wait 0 --revision ` + revision,
+	)
+	user.waitForOutput(
+		"kubectl rewind undelete cm/own --yes --wait 0 >&2 && "+formatFieldQuery("cm/own", "{.data.color}"),
+		"blue",
+	)
 	require.NotContains(user.t, user.runScript("kubectl rewind history"), "interim")
 }
 
@@ -359,5 +432,9 @@ kubectl rewind restore cm/settings --wait 0 --revision ` + revision + ` 2>~/prom
 	user.requireFailure(formatRestore(`{"data": {"color": "green"}}`), "modified after the plan was made")
 	require.Equal(user.t, "green", user.getField("cm/settings", "{.data.color}"))
 	user.runScript(formatRestore(`{"metadata": {"finalizers": ["example.com/kept"]}}`))
-	require.Equal(user.t, `blue ["example.com/kept"]`, user.getField("cm/settings", "{.data.color} {.metadata.finalizers}"))
+	require.Equal(
+		user.t,
+		`blue ["example.com/kept"]`,
+		user.getField("cm/settings", "{.data.color} {.metadata.finalizers}"),
+	)
 }

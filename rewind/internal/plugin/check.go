@@ -124,11 +124,12 @@ func (g *Gateway) sendDryRuns(ctx context.Context, step *plan.Step, uids uidTabl
 	return err
 }
 
-// lacksPlannedObject reports whether a dry run was authorized, and failed for lack of an object that one of earlierSteps
-// creates, such as the Role of a RoleBinding or the ServiceAccount of a Pod.
+// lacksPlannedObject reports whether a dry run was authorized, and failed for lack of an object that one of
+// earlierSteps creates, such as the Role of a RoleBinding or the ServiceAccount of a Pod.
 func lacksPlannedObject(err error, earlierSteps []*plan.Step) bool {
 	return slices.ContainsFunc(earlierSteps, func(step *plan.Step) bool {
-		return step.Action == kube.ActionCreate && (step.Ref.Path == "roles" || step.Ref.Path == kube.PathServiceAccounts) &&
+		return step.Action == kube.ActionCreate &&
+			(step.Ref.Path == "roles" || step.Ref.Path == kube.PathServiceAccounts) &&
 			strings.HasSuffix(err.Error(), fmt.Sprintf("%q not found", step.Ref.Name))
 	})
 }

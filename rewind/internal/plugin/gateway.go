@@ -31,8 +31,10 @@ import (
 
 // repeatedFlagNames select a cluster and a user, and hold no secret.
 var repeatedFlagNames = []string{
-	clientcmd.RecommendedConfigPathFlag, clientcmd.FlagContext, clientcmd.FlagClusterName, clientcmd.FlagAuthInfoName,
-	clientcmd.FlagAPIServer, clientcmd.FlagCAFile, clientcmd.FlagCertFile, clientcmd.FlagKeyFile, clientcmd.FlagImpersonate,
+	clientcmd.RecommendedConfigPathFlag,
+	clientcmd.FlagContext, clientcmd.FlagClusterName, clientcmd.FlagAuthInfoName,
+	clientcmd.FlagAPIServer, clientcmd.FlagCAFile, clientcmd.FlagCertFile, clientcmd.FlagKeyFile,
+	clientcmd.FlagImpersonate,
 }
 
 // Gateway implements revctl.Gateway.
@@ -91,16 +93,25 @@ func (g *Gateway) Connect(ctx context.Context, namespace string) (connection *cl
 		return nil, "", err
 	}
 	// The interceptor answers every call, so the client never dials.
-	connection, err = client.New(clientv3.Config{Endpoints: []string{"view"}, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{
-		grpc.WithChainUnaryInterceptor(g.interceptCall),
-		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return nil, errors.ErrUnsupported }),
-	}})
+	connection, err = client.New(
+		clientv3.Config{Endpoints: []string{"view"}, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{
+			grpc.WithChainUnaryInterceptor(g.interceptCall),
+			grpc.WithContextDialer(
+				func(context.Context, string) (net.Conn, error) { return nil, errors.ErrUnsupported },
+			),
+		}},
+	)
 	g.store = scan.NewStore(connection, g.secretAccess.Prefix)
 	return connection, g.secretAccess.Prefix, err
 }
 
 func (g *Gateway) interceptCall(
-	ctx context.Context, method string, request, response any, _ *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption,
+	ctx context.Context,
+	method string,
+	request, response any,
+	_ *grpc.ClientConn,
+	_ grpc.UnaryInvoker,
+	_ ...grpc.CallOption,
 ) error {
 	return g.sendQuery(ctx, path.Base(method), request, response)
 }
@@ -126,8 +137,11 @@ func (g *Gateway) sendQuery(ctx context.Context, method string, request, respons
 		return fmt.Errorf("the cluster does not serve %s/%s; an administrator must install rewind-apiserver",
 			protocol.Group, protocol.Version)
 	case apierrors.IsForbidden(err):
-		return fmt.Errorf("%w\nAn administrator can bind the ClusterRole revstore:history-reader to you in namespace %s",
-			err, g.namespace)
+		return fmt.Errorf(
+			"%w\nAn administrator can bind the ClusterRole revstore:history-reader to you in namespace %s",
+			err,
+			g.namespace,
+		)
 	}
 	return fmt.Errorf("query rewind-apiserver: %w", err)
 }

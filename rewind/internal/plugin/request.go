@@ -159,7 +159,12 @@ func buildChange(step *plan.Step, live *kube.Entry, uids uidTable) (apiRequest, 
 }
 
 // buildAttachment returns the update that gives live those of owners that it lacks.
-func buildAttachment(ref kube.Ref, live *kube.Entry, owners []metav1.OwnerReference, uids uidTable) (apiRequest, error) {
+func buildAttachment(
+	ref kube.Ref,
+	live *kube.Entry,
+	owners []metav1.OwnerReference,
+	uids uidTable,
+) (apiRequest, error) {
 	document := kube.OpenDocument(live.Object)
 	owners = slices.Clone(owners)
 	for index := range owners {

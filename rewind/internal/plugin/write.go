@@ -92,7 +92,11 @@ func (w *planWriter) writeStep(ctx context.Context, step *plan.Step) (err error)
 	switch {
 	case err != nil || step.IsDropped:
 	case step.WrittenRevision == 0:
-		_, _ = fmt.Fprintf(w.Warnings, "Warning: the API server accepted the update of %q, but changed nothing.\n", step.Ref)
+		_, _ = fmt.Fprintf(
+			w.Warnings,
+			"Warning: the API server accepted the update of %q, but changed nothing.\n",
+			step.Ref,
+		)
 	default:
 		w.recordRevision(step.WrittenRevision, false)
 	}
@@ -208,7 +212,10 @@ func (g *Gateway) findNextRevision(ctx context.Context, version *kube.Entry) (re
 // readWrittenVersions replaces the source of each step with what the API server has stored, so that apply.Plan.Verify
 // reports only later changes.
 func (g *Gateway) readWrittenVersions(ctx context.Context, steps []*plan.Step) error {
-	steps = slices.DeleteFunc(steps, func(step *plan.Step) bool { return step.WrittenRevision == 0 || step.Source == nil })
+	steps = slices.DeleteFunc(
+		steps,
+		func(step *plan.Step) bool { return step.WrittenRevision == 0 || step.Source == nil },
+	)
 	positions := make([]scan.Position, len(steps))
 	for index, step := range steps {
 		positions[index] = scan.Position{Key: step.Key, Revision: step.WrittenRevision}

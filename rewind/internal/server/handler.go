@@ -80,7 +80,11 @@ func (h queryHandler) answerQuery(writer http.ResponseWriter, request *http.Requ
 	case call == nil:
 		return nil, apierrors.NewNotFound(resource, attributes.Name)
 	case len(validation.IsDNS1123Label(attributes.Namespace)) > 0:
-		return nil, fmt.Errorf("%w: the namespace is %q, expected a DNS label", view.ErrInvalidRequest, attributes.Namespace)
+		return nil, fmt.Errorf(
+			"%w: the namespace is %q, expected a DNS label",
+			view.ErrInvalidRequest,
+			attributes.Namespace,
+		)
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
 	if err != nil {

@@ -48,7 +48,10 @@ func (o *sourceOptions) openSource(ctx context.Context) (source *view.Source, cl
 		return nil, nil, errors.New("--endpoints is empty, expected at least one URL of a member")
 	}
 	config := clientv3.Config{
-		Endpoints: o.endpoints, Logger: zap.NewNop(), DialKeepAliveTime: pingInterval, DialKeepAliveTimeout: pingInterval,
+		Endpoints:            o.endpoints,
+		Logger:               zap.NewNop(),
+		DialKeepAliveTime:    pingInterval,
+		DialKeepAliveTimeout: pingInterval,
 	}
 	if !o.tls.Empty() || o.tls.TrustedCAFile != "" {
 		if config.TLS, err = o.tls.ClientConfig(); err != nil {

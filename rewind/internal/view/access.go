@@ -25,7 +25,8 @@ type permission struct {
 
 var (
 	clusterHistoryPermission = permission{
-		verb: protocol.QueryVerb, resource: schema.GroupResource{Group: protocol.Group, Resource: protocol.QueryResource},
+		verb:     protocol.QueryVerb,
+		resource: schema.GroupResource{Group: protocol.Group, Resource: protocol.QueryResource},
 	}
 	discoveryPermission = permission{verb: "get", urlPath: "/apis"}
 	secretHistories     = schema.GroupResource{Group: protocol.Group, Resource: protocol.SecretResource}
@@ -58,7 +59,10 @@ func (v *View) findMissingPermission(ctx context.Context, path, namespace, name 
 	permissions, description := []permission{{verb: "list", resource: resource, namespace: namespace}}, "list on "
 	if name != "" {
 		for _, verb := range []string{"get", "list"} {
-			permissions = append(permissions, permission{verb: verb, resource: resource, namespace: namespace, name: name})
+			permissions = append(
+				permissions,
+				permission{verb: verb, resource: resource, namespace: namespace, name: name},
+			)
 		}
 		description = "get or list on "
 	}
@@ -75,7 +79,8 @@ func (v *View) findMissingPermission(ctx context.Context, path, namespace, name 
 // isVisible reports whether the view has the state of ref at revision. Without a Name, it tests whether the user may
 // list the objects of ref's resource, which the permission to get each of them does not imply.
 func (v *View) isVisible(ctx context.Context, ref kube.Ref, revision int64) bool {
-	isOwnNamespace := ref.Path == kube.PathNamespaces && ref.Namespace == "" && cmp.Or(ref.Name, v.namespace) == v.namespace
+	isOwnNamespace := ref.Path == kube.PathNamespaces && ref.Namespace == "" &&
+		cmp.Or(ref.Name, v.namespace) == v.namespace
 	isDefinition := ref.Path == kube.PathCRDs && ref.Namespace == ""
 	if !isOwnNamespace && !isDefinition && (ref.Namespace != v.namespace || ref.HasContent()) {
 		return false

@@ -23,12 +23,17 @@ func (v *View) CheckDependencies(
 	request *protocol.DependencyRequest,
 ) (*protocol.DependencyResponse, error) {
 	if len(request.Writes) > historypb.MaxRestoreKeys {
-		return nil, fmt.Errorf("%w: the plan has %d writes, expected at most %d", ErrInvalidRequest, len(request.Writes),
-			historypb.MaxRestoreKeys)
+		return nil, fmt.Errorf(
+			"%w: the plan has %d writes, expected at most %d",
+			ErrInvalidRequest,
+			len(request.Writes),
+			historypb.MaxRestoreKeys,
+		)
 	}
 	writes := slices.DeleteFunc(slices.Clone(request.Writes), func(write protocol.PlannedWrite) bool {
 		ref := kube.ParseKey(v.Store.Prefix, write.Key)
-		return write.Revision < 1 || write.Revision > v.revision || ref.HasContent() || !v.isVisible(ctx, ref, write.Revision)
+		return write.Revision < 1 || write.Revision > v.revision || ref.HasContent() ||
+			!v.isVisible(ctx, ref, write.Revision)
 	})
 	response := &protocol.DependencyResponse{Refusals: map[string]string{}}
 	if len(writes) == 0 {
@@ -40,7 +45,8 @@ func (v *View) CheckDependencies(
 	}
 	search := dependencySearch{View: v}
 	for _, object := range whole.Incarnations {
-		if version := object.GetLastVersion(); version.IsKubernetes() && version.Object == nil && v.isHidden(ctx, object) {
+		if version := object.GetLastVersion(); version.IsKubernetes() && version.Object == nil &&
+			v.isHidden(ctx, object) {
 			search.undecodableRemovalRevision = max(search.undecodableRemovalRevision, object.Removal.Revision)
 		}
 	}
@@ -132,8 +138,8 @@ func isAffected(whole *graph.Graph, child graph.Link, write protocol.PlannedWrit
 	switch {
 	case child.Relation == graph.Consumer:
 		// A StatefulSet replaces an absent claim with an empty one.
-		return whole.FindLive(child.Key) == nil &&
-			(write.Action == kube.ActionCreate || write.Action == kube.ActionUpdate && !child.IsRemovedAt(write.Revision))
+		isRestored := write.Action == kube.ActionUpdate && !child.IsRemovedAt(write.Revision)
+		return whole.FindLive(child.Key) == nil && (write.Action == kube.ActionCreate || isRestored)
 	case child.IsRemoved():
 		return write.Action == kube.ActionCreate && child.IsCascaded && child.Next == nil
 	default:

@@ -27,7 +27,10 @@ func checkRange(request *pb.RangeRequest) error {
 		Revision: request.GetRevision(), KeysOnly: request.GetKeysOnly(),
 	}
 	if !proto.Equal(request, supported) {
-		return fmt.Errorf("%w: expected a range with only key, rangeEnd, limit, revision and keysOnly", ErrInvalidRequest)
+		return fmt.Errorf(
+			"%w: expected a range with only key, rangeEnd, limit, revision and keysOnly",
+			ErrInvalidRequest,
+		)
 	}
 	return nil
 }

@@ -99,8 +99,12 @@ func generateHistory(t *testing.T, connection *client.Client, random *rand.Rand,
 		case tenant == "":
 			tenant = fmt.Sprint("tenant-", random.IntN(2))
 			commit(write{key: namespaceKey, value: fmt.Sprintf(
-				`{"apiVersion":"v1","kind":"Namespace","metadata":{"name":%q,"uid":"%s-%012d","labels":{"a":"confidential"}}}`,
-				ownNamespace, tenant, index)})
+				`{"apiVersion":"v1","kind":"Namespace","metadata":{"name":%q,"uid":"%s-%012d",
+"labels":{"a":"confidential"}}}`,
+				ownNamespace,
+				tenant,
+				index,
+			)})
 		case choice == 0:
 			// One revision deletes several keys, as the expiry of a lease does.
 			var deletions []write
@@ -166,11 +170,17 @@ func drawKeys(random *rand.Rand, history *referenceHistory) client.Keys {
 func checkVersions(t *testing.T, v *View, history *referenceHistory, keys client.Keys, limit int64) {
 	var expected, actual []string
 	for _, change := range history.writes {
-		if isSelected(keys, change.key) && history.isVisible(v.Authorizer.(grants), change, change.revision, keys.RangeEnd == "") {
+		if isSelected(keys, change.key) &&
+			history.isVisible(v.Authorizer.(grants), change, change.revision, keys.RangeEnd == "") {
 			expected = append(expected, fmt.Sprint(change.revision, change.key, change.value))
 		}
 	}
-	request := &historypb.ListVersionsRequest{Key: []byte(keys.Key), RangeEnd: []byte(keys.RangeEnd), Limit: limit, WithValues: true}
+	request := &historypb.ListVersionsRequest{
+		Key:        []byte(keys.Key),
+		RangeEnd:   []byte(keys.RangeEnd),
+		Limit:      limit,
+		WithValues: true,
+	}
 	for isFirst := true; isFirst || len(request.PageToken) > 0; isFirst = false {
 		page, err := v.ListVersions(t.Context(), request)
 		require.NoError(t, err)
@@ -200,7 +210,12 @@ func checkRanges(t *testing.T, v *View, history *referenceHistory, keys client.K
 			}
 		}
 	}
-	request := &pb.RangeRequest{Key: []byte(keys.Key), RangeEnd: []byte(keys.RangeEnd), Limit: limit, Revision: revision}
+	request := &pb.RangeRequest{
+		Key:      []byte(keys.Key),
+		RangeEnd: []byte(keys.RangeEnd),
+		Limit:    limit,
+		Revision: revision,
+	}
 	for hasMore := true; hasMore; {
 		page, err := v.Range(t.Context(), request)
 		require.NoError(t, err)
@@ -217,7 +232,12 @@ func checkRanges(t *testing.T, v *View, history *referenceHistory, keys client.K
 	require.Equal(t, expected, actual, "keys %q at revision %d", keys, revision)
 }
 
-func openView(t *testing.T, connection *client.Client, prefix string, authority authorizer.UnconditionalAuthorizer) *View {
+func openView(
+	t *testing.T,
+	connection *client.Client,
+	prefix string,
+	authority authorizer.UnconditionalAuthorizer,
+) *View {
 	source := &Source{Client: connection, Store: scan.NewStore(connection, prefix), Authorizer: authority}
 	v, err := source.OpenView(t.Context(), &user.DefaultInfo{Name: "user"}, ownNamespace)
 	require.NoError(t, err)
@@ -233,7 +253,9 @@ func (failingAuthorizer) Authorize(context.Context, authorizer.Attributes) (auth
 }
 
 func TestView(t *testing.T) {
-	connection := client.Wrap(clustertest.NewClient(t, clustertest.StartCluster(t, localcluster.Config{MemberCount: 1})))
+	connection := client.Wrap(
+		clustertest.NewClient(t, clustertest.StartCluster(t, localcluster.Config{MemberCount: 1})),
+	)
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("EqualsReference/", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -241,14 +263,26 @@ func TestView(t *testing.T) {
 			for range 40 {
 				v, keys := openView(t, connection, history.prefix, drawGrants(random)), drawKeys(random, history)
 				checkVersions(t, v, history, keys, 1+random.Int64N(4))
-				checkRanges(t, v, history, keys, 1+random.Int64N(4), history.writes[random.IntN(len(history.writes))].revision)
+				checkRanges(
+					t,
+					v,
+					history,
+					keys,
+					1+random.Int64N(4),
+					history.writes[random.IntN(len(history.writes))].revision,
+				)
 			}
 		})
 	}
 
 	key := []byte("/registry-0/configmaps/shop/web")
 	t.Run("FailsWithoutAuthorization", func(t *testing.T) {
-		_, err := openView(t, connection, "/registry-0", failingAuthorizer{}).Range(t.Context(), &pb.RangeRequest{Key: key})
+		_, err := openView(
+			t,
+			connection,
+			"/registry-0",
+			failingAuthorizer{},
+		).Range(t.Context(), &pb.RangeRequest{Key: key})
 		require.ErrorIs(t, err, errAuthorizer)
 		_, err = openView(t, connection, "/registry-0", failingAuthorizer{}).ListVersions(t.Context(),
 			&historypb.ListVersionsRequest{Key: key})
@@ -284,7 +318,9 @@ func FuzzDecodePageToken(f *testing.F) {
 			return
 		}
 		require.Positive(t, revision)
-		decodedRevision, decodedKey, err := decodePageToken(encodePageToken(&historypb.Version{Revision: revision, Key: key}))
+		decodedRevision, decodedKey, err := decodePageToken(
+			encodePageToken(&historypb.Version{Revision: revision, Key: key}),
+		)
 		require.NoError(t, err)
 		require.Equal(t, []any{revision, key}, []any{decodedRevision, decodedKey})
 	})
