@@ -30,6 +30,26 @@ and a hidden owner would lose its reference. Stubs for hidden objects would have
 - A query is a POST. With GET, the common role that may get everything would have had history without a decision.
 - The library caches decisions for 10 s. One second still covers most requests of a command.
 
+## Speed
+
+One member with 2 million objects of 0.9 KB and 1.2 million later updates, kube-apiserver 1.34, and a namespace with 20
+Deployments, 60 Pods, 20 Services, 40 ConfigMaps and 20 Secrets. All on 32 shared cores at a load average of 85 to 115.
+The range of three runs in milliseconds, with the start of the programs:
+
+| Command | kubectl rewind | revctl |
+|---|---|---|
+| `history` of one object | 183 to 227 | 66 to 107 |
+| `changes` | 297 to 443 | 162 to 204 |
+| `diff` of the namespace | 305 to 329 | 162 to 195 |
+| `restore --dry-run` of one object | 263 to 317 | 83 to 129 |
+| `restore --dry-run` of the namespace | 769 to 909 | 247 to 333 |
+| `undelete --dry-run` of one ConfigMap | 811 to 990 | 184 to 362 |
+| `undelete --dry-run` of the namespace | 731 to 901 | 161 to 243 |
+
+`diff` of a set made two requests for each key, and took 1,039 to 1,187 ms. In batches it takes 254 to 295 ms, alternately timed.
+An undelete makes about 35 requests in sequence, 11 of them to find the namespace's resources, so a distant user waits
+35 round trips more. Those 11 are the next thing to remove.
+
 ## Wrong guesses
 
 - That `?dryRun=All` makes any request a dry run. The API server ignores the parameters of a DELETE that has a body, so the

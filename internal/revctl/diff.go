@@ -14,7 +14,14 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/scan"
 )
+
+// pairsPerRead bounds the memory of a diff of many keys.
+const pairsPerRead = 256
+
+// versionPair holds the older and the newer version of a key. An absent one is nil.
+type versionPair [2]*mvccpb.KeyValue
 
 type diffRecord struct {
 	keyRecord
@@ -69,8 +76,19 @@ func (a *app) newDiffCommand() *cobra.Command {
 	return command
 }
 
-func (a *app) printDiff(ctx context.Context, selected *target, record diffRecord, display kube.DisplayOptions) error {
-	err := a.compareVersions(ctx, selected.Keys.Key, selected.String(), &record, display)
+func (a *app) printDiff(
+	ctx context.Context,
+	selected *target,
+	record diffRecord,
+	display kube.DisplayOptions,
+) (err error) {
+	var keyValues versionPair
+	for side, revision := range []*int64{&record.FromRevision, &record.ToRevision} {
+		if keyValues[side], *revision, err = a.readKey(ctx, selected.Keys.Key, *revision); err != nil {
+			return err
+		}
+	}
+	err = a.compareVersions(ctx, selected.Keys.Key, selected.String(), keyValues, &record, display)
 	switch {
 	case err != nil:
 		return err
@@ -88,13 +106,22 @@ func (a *app) printSetDiff(ctx context.Context, selected *target, template diffR
 	if err == nil && len(keys) == 0 {
 		err = a.checkEmptyList(ctx, selected, template.FromRevision)
 	}
+	if err == nil && template.ToRevision == 0 {
+		template.ToRevision, err = a.store.ReadCurrentRevision(ctx)
+	}
 	if err != nil {
 		return err
 	}
 	records, text := []diffRecord{}, strings.Builder{}
-	for _, key := range keys {
+	var pairs []versionPair
+	for index, key := range keys {
+		if index%pairsPerRead == 0 {
+			if pairs, err = a.readVersionPairs(ctx, keys[index:min(index+pairsPerRead, len(keys))], template); err != nil {
+				return err
+			}
+		}
 		record := template
-		err = a.compareVersions(ctx, key, "", &record, display)
+		err = a.compareVersions(ctx, key, "", pairs[index%pairsPerRead], &record, display)
 		switch {
 		case errors.Is(err, kube.ErrEncrypted) || errors.Is(err, kube.ErrUndecodable):
 			a.printNote("Not compared: %v", err)
@@ -111,23 +138,40 @@ func (a *app) printSetDiff(ctx context.Context, selected *target, template diffR
 	return a.printResult(records, text.String())
 }
 
-// compareVersions completes record, which has its revisions. An empty name stands for that of the object or key.
-func (a *app) compareVersions(ctx context.Context, key, name string, record *diffRecord, display kube.DisplayOptions) (err error) {
+// readVersionPairs returns the versions of keys at the revisions in template.
+func (a *app) readVersionPairs(ctx context.Context, keys []string, template diffRecord) ([]versionPair, error) {
+	var positions []scan.Position
+	for _, key := range keys {
+		positions = append(positions, scan.Position{Key: key, Revision: template.FromRevision},
+			scan.Position{Key: key, Revision: template.ToRevision})
+	}
+	pairs := make([]versionPair, len(keys))
+	return pairs, a.store.ReadPositions(ctx, positions,
+		func(_ context.Context, index int, keyValue *mvccpb.KeyValue, err error) error {
+			pairs[index/2][index%2] = keyValue
+			return err
+		})
+}
+
+// compareVersions completes record, which has the revisions of keyValues. An empty name stands for that of the object
+// or key.
+func (a *app) compareVersions(
+	ctx context.Context,
+	key, name string,
+	keyValues versionPair,
+	record *diffRecord,
+	display kube.DisplayOptions,
+) (err error) {
 	var (
 		labels, texts [2]string
-		keyValues     [2]*mvccpb.KeyValue
 		objects       [2]*kube.Object
 		ref           kube.Ref
 	)
-	for side, revision := range []*int64{&record.FromRevision, &record.ToRevision} {
-		keyValues[side], *revision, err = a.readKey(ctx, key, *revision)
-		if err == nil {
-			objects[side], err = a.decodeValue(ctx, keyValues[side])
-		}
-		if err != nil {
+	for side, revision := range []int64{record.FromRevision, record.ToRevision} {
+		if objects[side], err = a.decodeValue(ctx, keyValues[side]); err != nil {
 			return err
 		}
-		labels[side] = fmt.Sprintf(" at revision %d", *revision)
+		labels[side] = fmt.Sprintf(" at revision %d", revision)
 		if keyValues[side] == nil {
 			labels[side] += " (absent)"
 		}

@@ -94,6 +94,7 @@ func (a *app) adaptCommand(command *cobra.Command, example string) {
 	flags.Lookup("namespace").Usage = "Kubernetes namespace (default: that of the kubeconfig context)"
 	flags.Lookup("selector").Usage = "only the objects that match the label `SELECTOR` before or after their change"
 	flags.VisitAll(func(flag *pflag.Flag) { flag.Hidden = !slices.Contains(pluginFlagNames, flag.Name) })
+	_ = command.MarkFlagRequired("from") // Only diff has it, and no backup can replace it.
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
 		a.commandName = command.Name()
 		flags.Visit(func(flag *pflag.Flag) {
