@@ -24,6 +24,7 @@ and a hidden owner would lose its reference. Stubs for hidden objects would have
 - Visibility is a function of the key and the revision. A revision outside the lifetimes of the live Namespace's UID needs
   every permission cluster-wide: with only the history permission cluster-wide, a RoleBinding in the new Namespace would have
   opened the old one. A lower bound is not enough either, because another tenant can lie between a Namespace and its undelete.
+- No view reaches before a gap of the archive. A rollback can have discarded those revisions, and another tenant with them.
 - A request is pinned to the revision at which it read the Namespace.
 - The store's page tokens, `count` and `more` all describe hidden keys, so the view derives its own from what it returns.
 - `get` without `list` must not enumerate names, so a range needs `list`.

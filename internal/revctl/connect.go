@@ -188,7 +188,7 @@ func (a *app) explainError(ctx context.Context, err error) string {
 		if window, err := a.getWindow(ctx); err == nil {
 			message += "\n" + window.String()
 		}
-		if errors.Is(err, rpctypes.ErrCompacted) && a.backup == nil && a.archive == nil {
+		if errors.Is(err, rpctypes.ErrCompacted) && a.backup == nil && a.archive == nil && a.gateway == nil {
 			message += "\nEarlier states are in an archive (--archive URL), and in backups (--from-backup FILE)."
 		}
 	}

@@ -34,7 +34,7 @@ func issueCertificate(t *testing.T, name string) (*localcluster.Authority, local
 	return authority, files
 }
 
-func startAggregatedPlane(t *testing.T, cluster *localcluster.Cluster, serverArguments ...string) *aggregatedPlane {
+func startAggregatedPlane(t *testing.T, cluster *localcluster.Cluster) *aggregatedPlane {
 	userAuthority, userFiles := issueCertificate(t, "nobody")
 	_, proxyFiles := issueCertificate(t, "front-proxy-client")
 	plane := &aggregatedPlane{userAuthority: userAuthority, controlPlane: startControlPlane(t, cluster,
@@ -43,13 +43,14 @@ func startAggregatedPlane(t *testing.T, cluster *localcluster.Cluster, serverArg
 		"--requestheader-allowed-names=front-proxy-client", "--requestheader-username-headers=X-Remote-User",
 		"--requestheader-group-headers=X-Remote-Group", "--requestheader-extra-headers-prefix=X-Remote-Extra-")}
 	clustertest.BuildModuleProgram(t, "rewind", "kubectl-rewind") // It is beside revctl, and so on PATH.
-	plane.startRewindServer(t, serverArguments)
+	(&operator{t: t, plane: plane.controlPlane}).startArchiver()
+	plane.startRewindServer(t)
 	return plane
 }
 
 // startRewindServer runs the manifest's command as a process with the manifest's ServiceAccount, because there is no
 // kubelet. Only the Service, the addresses and the paths differ.
-func (p *aggregatedPlane) startRewindServer(t *testing.T, extraArguments []string) {
+func (p *aggregatedPlane) startRewindServer(t *testing.T) {
 	address, release, err := localcluster.ReserveAddress()
 	require.NoError(t, err)
 	t.Cleanup(release)
@@ -93,7 +94,8 @@ func (p *aggregatedPlane) startRewindServer(t *testing.T, extraArguments []strin
 	p.startProcess(t, clustertest.BuildModuleProgram(t, "rewind", command[0]), slices.Concat(arguments, []string{
 		"--bind-address=" + host, "--secure-port=" + port, "--authentication-kubeconfig=" + kubeconfig,
 		"--authorization-kubeconfig=" + kubeconfig, "--encryption-config=" + filepath.Join(p.directory, "encryption"),
-	}, extraArguments)...)
+		"--archive=" + filepath.Join(p.directory, "archive"),
+	})...)
 	p.serverURL = "https://" + address
 	// The aggregator checks again after a change of the APIService, and otherwise with a growing delay.
 	admin.waitForOutput(`kubectl annotate apiservice/v1alpha1.rewind.revstore.io --overwrite checked=$$ >/dev/null

@@ -24,6 +24,8 @@ func TestKubectlRewind(t *testing.T) {
 	(&operator{t: t, plane: plane.controlPlane, namespace: "default"}).applyManifest(
 		`{apiVersion: rbac.authorization.k8s.io/v1, kind: ClusterRole, metadata: {name: ` + secretHistoryRole + `},
   rules: [{apiGroups: [rewind.revstore.io], resources: [secrethistories], verbs: [get]}]}`)
+	// It ends the window early, so it precedes the other cases.
+	t.Run("Archive", func(t *testing.T) { testPluginArchive(plane, plane.newOperator(t)) })
 	for name, test := range map[string]func(*aggregatedPlane, *operator){
 		"BadUpdate": testPluginBadUpdate, "Prune": testPluginPrune, "Owners": testPluginOwners,
 		"Refusals": testPluginRefusals, "CustomResource": testPluginCustomResource, "Isolation": testPluginIsolation,
@@ -37,6 +39,22 @@ func TestKubectlRewind(t *testing.T) {
 			test(plane, plane.newOperator(t))
 		})
 	}
+}
+
+func testPluginArchive(plane *aggregatedPlane, admin *operator) {
+	user := plane.newUser(admin, "editor", "edit", historyRole)
+	user.runScript(`kubectl create configmap settings --from-literal=color=blue && kubectl create secret generic db
+kubectl delete configmap/settings secret/db && kubectl create configmap later`)
+	revision := admin.getRevision()
+	admin.waitUntilArchived(revision)
+	admin.runScript("revctl purge --yes --revision " + revision)
+	admin.requireFailure("revctl history configmap/settings -n $NS", "not found")
+
+	output := user.runScript("kubectl rewind history")
+	require.Regexp(user.t, `(?s)delete .*configmap/settings.*create .*configmap/settings`, output)
+	require.NotContains(user.t, output, "secret/")
+	user.runScript("kubectl rewind undelete configmap/settings --yes --wait 0")
+	require.Equal(user.t, "blue", user.getField("configmap/settings", "{.data.color}"))
 }
 
 func testPluginBadUpdate(plane *aggregatedPlane, admin *operator) {
@@ -255,6 +273,7 @@ sed -n 's/.*"value": *"\([^"]*\)".*/\1/p' | base64 -d`, key, queryPath)
 func testPluginIsolation(plane *aggregatedPlane, admin *operator) {
 	otherAdmin := &operator{t: admin.t, plane: admin.plane, namespace: admin.namespace + "-other"}
 	otherAdmin.runScript("kubectl create namespace $NS")
+	diff := "diff --from " + admin.getRevision()
 	user, other := plane.newUser(
 		admin,
 		"editor",
@@ -271,10 +290,10 @@ func testPluginIsolation(plane *aggregatedPlane, admin *operator) {
 	// A name can contain that of another namespace.
 	other.runScript("kubectl create configmap " + user.namespace + " && kubectl delete configmap --all")
 
-	for _, command := range []string{"history cm/foreign", "changes", "diff --from 1", "restore --at 0s", "undelete"} {
+	for _, command := range []string{"history cm/foreign", "changes", diff, "restore --at 0s", "undelete"} {
 		user.requireFailure("kubectl rewind "+command+" -n "+other.namespace, `cannot create resource "historyqueries"`)
 	}
-	for _, command := range []string{"history", "changes --all", "changes --summary", "diff --from 1", "undelete"} {
+	for _, command := range []string{"history", "changes --all", "changes --summary", diff, "undelete"} {
 		output := user.getAllOutput("kubectl rewind " + command)
 		require.NotContains(user.t, output, "Error")
 		require.NotRegexp(user.t, "foreign|"+other.namespace, output)

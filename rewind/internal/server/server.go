@@ -69,11 +69,13 @@ func (o *Options) RunServer(ctx context.Context) error {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	source, closeSource, err := o.source.openSource(ctx)
+	// The source outlives ctx, so that the requests in progress can finish.
+	sourceCtx, closeSource := context.WithCancel(context.WithoutCancel(ctx))
+	defer closeSource()
+	source, err := o.source.openSource(sourceCtx)
 	if err != nil {
 		return err
 	}
-	defer closeSource()
 	config, err := o.buildConfig()
 	if err != nil {
 		return err

@@ -13,8 +13,12 @@ import (
 	"k8s.io/klog/v2"
 
 	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/archive"
+	"github.com/voskar-cloud/revstore/internal/encryption"
+	"github.com/voskar-cloud/revstore/internal/historysource"
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/scan"
+	"github.com/voskar-cloud/revstore/internal/objectstore"
 	"github.com/voskar-cloud/revstore/rewind/internal/view"
 )
 
@@ -29,6 +33,7 @@ type sourceOptions struct {
 	endpoints                        []string
 	tls                              transport.TLSInfo
 	kubePrefix, encryptionConfigPath string
+	archiveLocation, identityPath    string
 }
 
 func (o *sourceOptions) registerFlags(flags *pflag.FlagSet) {
@@ -39,13 +44,16 @@ func (o *sourceOptions) registerFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.kubePrefix, "etcd-prefix", kube.DefaultPrefix, "the --etcd-prefix of kube-apiserver")
 	flags.StringVar(&o.encryptionConfigPath, "encryption-config", "",
 		"the `FILE` in --encryption-provider-config of kube-apiserver")
+	flags.StringVar(&o.archiveLocation, "archive", "",
+		"also serve the history before the cluster's window, from the archive at `URL`")
+	flags.StringVar(&o.identityPath, "identity", "", "`FILE` of age-keygen that decrypts the archive")
 }
 
-// openSource returns a source without an Authorizer. It does not wait for the store, so that API discovery, on which
-// the deletion of every Namespace depends, does not depend on it.
-func (o *sourceOptions) openSource(ctx context.Context) (source *view.Source, closeSource func(), err error) {
+// openSource returns a source without an Authorizer, whose connections stay open until ctx ends. It waits for the store
+// only to compare it with an archive.
+func (o *sourceOptions) openSource(ctx context.Context) (source *view.Source, err error) {
 	if len(o.endpoints) == 0 {
-		return nil, nil, errors.New("--endpoints is empty, expected at least one URL of a member")
+		return nil, errors.New("--endpoints is empty, expected at least one URL of a member")
 	}
 	config := clientv3.Config{
 		Endpoints:            o.endpoints,
@@ -55,23 +63,44 @@ func (o *sourceOptions) openSource(ctx context.Context) (source *view.Source, cl
 	}
 	if !o.tls.Empty() || o.tls.TrustedCAFile != "" {
 		if config.TLS, err = o.tls.ClientConfig(); err != nil {
-			return nil, nil, fmt.Errorf("load --cacert, --cert and --key: %w", err)
+			return nil, fmt.Errorf("load --cacert, --cert and --key: %w", err)
 		}
 	}
 	live, err := client.New(config)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	live.RequestTimeout = storeRequestTimeout
-	source, closeSource = &view.Source{Client: live}, func() { _ = live.Close() } // Every request has ended.
+	context.AfterFunc(ctx, func() { _ = live.Close() }) // Every request has ended.
+	source = &view.Source{Client: live, HasArchive: o.archiveLocation != ""}
+	if source.HasArchive {
+		if source.Client, err = o.joinArchive(ctx, live); err != nil {
+			return nil, fmt.Errorf("--archive %s: %w", o.archiveLocation, err)
+		}
+	}
 	source.Store = scan.NewStore(source.Client, o.kubePrefix)
 	if o.encryptionConfigPath != "" {
 		err = source.Store.LoadEncryptionConfig(ctx, o.encryptionConfigPath)
 		klog.ClearLogger() // LoadEncryptionConfig discards the log, which only suits a command.
 		if err != nil {
-			closeSource()
-			return nil, nil, fmt.Errorf("--encryption-config %s: %w", o.encryptionConfigPath, err)
+			return nil, fmt.Errorf("--encryption-config %s: %w", o.encryptionConfigPath, err)
 		}
 	}
-	return source, closeSource, nil
+	return source, nil
+}
+
+func (o *sourceOptions) joinArchive(ctx context.Context, live *client.Client) (_ *client.Client, err error) {
+	var stored archive.Archive
+	if stored.Identities, err = encryption.LoadIdentities(o.identityPath); err != nil {
+		return nil, fmt.Errorf("--identity: %w", err)
+	}
+	if stored.Store, err = objectstore.Open(o.archiveLocation); err != nil {
+		return nil, err
+	}
+	joined, err := historysource.OpenArchive(ctx, stored, live)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, joined.Close)
+	return joined.Client, nil
 }

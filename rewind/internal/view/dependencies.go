@@ -32,8 +32,8 @@ func (v *View) CheckDependencies(
 	}
 	writes := slices.DeleteFunc(slices.Clone(request.Writes), func(write protocol.PlannedWrite) bool {
 		ref := kube.ParseKey(v.Store.Prefix, write.Key)
-		return write.Revision < 1 || write.Revision > v.revision || ref.HasContent() ||
-			!v.isVisible(ctx, ref, write.Revision)
+		revision, err := v.resolveRevision(write.Revision)
+		return err != nil || write.Revision == 0 || ref.HasContent() || !v.isVisible(ctx, ref, revision)
 	})
 	response := &protocol.DependencyResponse{Refusals: map[string]string{}}
 	if len(writes) == 0 {

@@ -39,6 +39,9 @@ func (v *View) ListVersions(
 		DeletionsOnly: request.GetDeletionsOnly(), WithValues: request.GetWithValues(),
 		WithPrevious: request.GetWithPrevious(),
 	}
+	if options.MinRevision > 0 {
+		options.MinRevision = max(options.MinRevision, v.oldestRevision+1)
+	}
 	// The versions of the revision MaxRevision are skipped, up to that of lastKey.
 	var lastKey []byte
 	if len(request.GetPageToken()) > 0 {

@@ -10,9 +10,12 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"k8s.io/apiserver/pkg/authentication/user"
 	"k8s.io/apiserver/pkg/authorization/authorizer"
 
@@ -25,7 +28,7 @@ import (
 // maxPageBytes ends a page of keys or versions.
 const maxPageBytes = 4 << 20
 
-// ErrInvalidRequest reports a request that no view answers. Its message depends only on the request.
+// ErrInvalidRequest reports a request that no view answers. Its message depends on no key in the store.
 var ErrInvalidRequest = errors.New("invalid request")
 
 // Source is the whole history, and the authority on who may read it. It is safe for concurrent use.
@@ -34,6 +37,9 @@ type Source struct {
 	Client     *client.Client
 	Store      *scan.Store
 	Authorizer authorizer.UnconditionalAuthorizer
+	// HasArchive is true if Client also serves the revisions before a gap. No view has those: a rollback may have
+	// discarded them, and with them another Namespace of the same name.
+	HasArchive bool
 }
 
 // View serves one request, and is not safe for concurrent use. Its contexts need client.WithHistory.
@@ -44,6 +50,8 @@ type View struct {
 	// revision is the present, at which liveNamespace was read. A later one could belong to another Namespace.
 	revision      int64
 	liveNamespace *kube.Entry
+	// oldestRevision follows the last gap. It is zero without HasArchive.
+	oldestRevision int64
 	// earlierLifetimes is nil before isInLifetime has read it.
 	earlierLifetimes []lifetime
 	decisions        map[permission]bool
@@ -63,6 +71,13 @@ func (s *Source) OpenView(ctx context.Context, caller user.Info, namespace strin
 	if v.revision = response.Header.GetRevision(); len(response.Kvs) > 0 {
 		v.liveNamespace = s.Store.NewEntry(ctx, response.Kvs[0])
 	}
+	if s.HasArchive {
+		window, err := s.Client.GetRetention(ctx)
+		if err != nil {
+			return nil, err
+		}
+		v.oldestRevision = window.GetOldestRevision()
+	}
 	return v, nil
 }
 
@@ -79,6 +94,8 @@ func (v *View) resolveRevision(revision int64) (int64, error) {
 		return 0, fmt.Errorf("%w: the revision is %d, expected 0 or more", ErrInvalidRequest, revision)
 	case revision > v.revision:
 		return 0, rpctypes.ErrFutureRev
+	case revision != 0 && revision < v.oldestRevision:
+		return 0, rpctypes.ErrCompacted
 	}
 	return cmp.Or(revision, v.revision), nil
 }
@@ -132,23 +149,24 @@ func (v *View) findSoleResource(keys keyRange) string {
 func (v *View) ResolveTime(
 	ctx context.Context,
 	request *historypb.ResolveTimeRequest,
-) (*historypb.ResolveTimeResponse, error) {
-	switch query := request.GetQuery().(type) {
-	case *historypb.ResolveTimeRequest_UnixNanos:
-		revision, err := v.Client.GetRevisionAt(ctx, client.ConvertUnixNanos(query.UnixNanos))
-		return &historypb.ResolveTimeResponse{Revision: revision}, err
-	case *historypb.ResolveTimeRequest_Revision:
-		if query.Revision < 1 {
-			break
-		}
-		response := &historypb.ResolveTimeResponse{Revision: query.Revision}
-		commitTime, err := v.Client.GetCommitTime(ctx, query.Revision)
-		if !commitTime.IsZero() {
+) (_ *historypb.ResolveTimeResponse, err error) {
+	response := &historypb.ResolveTimeResponse{Revision: request.GetRevision()}
+	if _, isTime := request.GetQuery().(*historypb.ResolveTimeRequest_UnixNanos); isTime {
+		response.Revision, err = v.Client.GetRevisionAt(ctx, time.Unix(0, request.GetUnixNanos()))
+	} else if response.Revision < 1 {
+		return nil, fmt.Errorf("%w: expected unixNanos or a positive revision", ErrInvalidRequest)
+	} else {
+		var commitTime time.Time
+		if commitTime, err = v.Client.GetCommitTime(ctx, response.Revision); !commitTime.IsZero() {
 			response.CommitUnixNanos = commitTime.UnixNano()
 		}
-		return response, err
 	}
-	return nil, fmt.Errorf("%w: expected unixNanos or a positive revision", ErrInvalidRequest)
+	if status.Code(err) == codes.FailedPrecondition { // The time is in a gap, or uncertain.
+		return nil, fmt.Errorf("%w: %s", ErrInvalidRequest, status.Convert(err).Message())
+	} else if err == nil && response.Revision < v.oldestRevision {
+		return nil, rpctypes.ErrCompacted
+	}
+	return response, err
 }
 
 // GetRetention omits what describes the members.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"k8s.io/apiserver/pkg/authentication/user"
 	"k8s.io/apiserver/pkg/authorization/authorizer"
@@ -287,6 +288,18 @@ func TestView(t *testing.T) {
 		_, err = openView(t, connection, "/registry-0", failingAuthorizer{}).ListVersions(t.Context(),
 			&historypb.ListVersionsRequest{Key: key})
 		require.ErrorIs(t, err, errAuthorizer)
+	})
+
+	t.Run("EndsAtLastGap", func(t *testing.T) {
+		v := openView(t, connection, "/registry-0", grants{"list configmaps ": true, "create historyqueries ": true})
+		v.oldestRevision = v.revision - 1
+		_, err := v.Range(t.Context(), &pb.RangeRequest{Key: key, Revision: v.oldestRevision - 1})
+		require.ErrorIs(t, err, rpctypes.ErrCompacted)
+		_, err = v.ListVersions(
+			t.Context(),
+			&historypb.ListVersionsRequest{Key: key, MaxRevision: v.oldestRevision - 1},
+		)
+		require.ErrorIs(t, err, rpctypes.ErrCompacted)
 	})
 
 	t.Run("RefusesWritesComparisonsAndCounts", func(t *testing.T) {
