@@ -45,6 +45,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [cluster-version](cluster-version.md): Changing commands and formats in a rolling upgrade.
 - [unattended-recovery](unattended-recovery.md): Recovery after a power loss without a ritual.
 - [large-values](large-values.md): Large incompressible values.
+- [large-cluster-across-machines](large-cluster-across-machines.md): The large control plane across machines.
 - [proposal-intake](proposal-intake.md): Many small writes.
 - [shedding-clients](shedding-clients.md): Moving clients off a slow member.
 - [slow-members](slow-members.md): Judging slow members.
