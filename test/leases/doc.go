@@ -1,0 +1,3 @@
+// Package leases checks that renewed leases survive faults of members, proxies and links. It runs the production
+// replicas, servers, relays and clientv3 in one process, on the virtual time of testing/synctest.
+package leases
