@@ -13,6 +13,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/relay/reads"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -95,7 +96,8 @@ func (f *cacheFollower) followCluster(ctx context.Context, link *upstream.Failov
 
 func (f *cacheFollower) loadRange(ctx context.Context, link *upstream.FailoverClient) error {
 	var versions []*mvccpb.KeyValue
-	summary, err := link.ScanRange(ctx, wire.NewRangeRequest(f.keys), func(chunk []*mvccpb.KeyValue) error {
+	scanner := reads.Scanner{FailoverClient: link}
+	summary, err := scanner.ScanRange(ctx, wire.NewRangeRequest(f.keys), func(chunk []*mvccpb.KeyValue) error {
 		versions = append(versions, chunk...)
 		return nil
 	})

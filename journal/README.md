@@ -39,6 +39,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [rejoin-protocol](rejoin-protocol.md): Returning with an empty, old or damaged disk.
 - [incarnations](incarnations.md): Detecting a directory that its member has left, and what cannot be detected.
 - [bootstrap](bootstrap.md): Founding a cluster, and the identity of a wiped member.
+- [relay](relay.md): One relay for proxies, members and migrations; renewals as batches, and their seeded test.
 - [forwarding](forwarding.md): Why a member that forwards calls can fail to catch up.
 - [snapshot-transfer](snapshot-transfer.md): Resumable copying of a member's storage.
 - [consensus-structure](consensus-structure.md): The packages of consensus, and their invariant checks.

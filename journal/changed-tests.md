@@ -76,3 +76,21 @@ A jump now [withdraws the revisions](bugs/superseded-entries-commit-after-loss.m
 ## The archive's tables
 
 `TestMissingDamagedOrForeignFileIsNamed` damaged the first three data files, and expected a restore to name each. One of them is now a table, which no restore reads, so the test takes a part of the base and two files of changes from the manifests. `TestDamagedTableOrIndexIsNamed` covers the tables. The out-of-window hint that `TestTimeOutsideWindowIsRestoredUnlessItIsInGap` expects now names `--archive URL`.
+
+## One relay
+
+These tests named mechanisms that [no longer exist](relay.md). `test/leases` covers their purpose.
+
+| Test | Now |
+|---|---|
+| `TestReopenedMemberForwardsNoSerializableRead` | `TestSerializableReadsOfReopenedMemberDoNotGoBack` asserts the revisions instead of the flag |
+| `TestFirstSerializableReadOfReopenedMemberWaitsForEtcd` | Passes the returned revision instead of `IsReopened` |
+| `TestProxyPassesOnRedirectOfItsMember` | Split: `TestProxyWhoseMemberHasNoLeaderEndsStreamWithUnansweredRenewal`, and `TestChainDoesNotRepeatRenewalOfAnotherRelay` for the single proposal |
+| `TestFallbackDoesNotRepeatRenewalThatItsOnlyServerRedirects` | Holds only for a relayed renewal, in the latter test. The first server repeats it |
+| `TestProxyWaitsForSlowFallbackAfterRedirectOfItsMember` | `TestProxyWithoutLeaderWaitsForSlowRenewal` |
+| `TestProxySendsRepeatedRenewalOnItsLinkIfItsFallbackCannotConnect`, and the expected failure `TestRepeatedRenewalDoesNotWaitForConnectingFallback` | `TestProxyThatCanOpenNoSecondConnectionRenewsForAnotherProxy` passes |
+| `TestRenewerTakesResetOfItsStreamForRedirect` | `TestProxyRedirectsRenewalThatItsUpstreamProxyRefuses` asserts the code, not the text |
+| `TestRenewalStreamSkipsDisconnectedProxyInSameAttempt` | The proxy first learns from one renewal that it reaches no leader |
+| `TestRenewalThatTwoStreamsAnswerHasOneResult` | Waits for two proposals instead of two connections. It also replaces `TestResponseOfLateServerCountsOnce` |
+| `TestEndpointThatHasJustFailedFollowsThoseThatWereLate` | The same order, on `RouteSet` |
+| `TestRenewalTimeoutDoublesWhileAllServersAreSlow`, `TestFallbackLeavesSessionWhoseMemberLosesItsLeader`, `TestRequestsCountAsLostOnlyWhileHeartbeatsLackNewEchoes` | Deleted with the timeout, the session and the echo |

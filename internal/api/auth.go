@@ -63,7 +63,7 @@ func (s *authServer) runHasher(ctx context.Context, hash func() error) error {
 // has applied the new one.
 func (s *authServer) handleAuthenticate(ctx context.Context, request *pb.AuthenticateRequest) (any, error) {
 	if member := s.Backend.GetStatus(); !member.IsServing && s.Forwarder != nil {
-		response, err := s.forwardUnary(ctx, pb.Auth_Authenticate_FullMethodName, request)
+		response, err := s.forwardUnary(ctx, s.Forwarder, pb.Auth_Authenticate_FullMethodName, request)
 		if grpcstatus.Code(err) != codes.Unavailable {
 			return response, err
 		}

@@ -69,10 +69,9 @@ func TestLaggingProxyAcceptsSessionBeforeSilenceTimeout(t *testing.T) {
 	}
 }
 
-// The delay is a part of the failover between lagging proxies, which can outlast a lease of 3 s.
 func TestLaggingProxyAcceptsSessionWithoutDelay(t *testing.T) {
 	isAccepted, duration := runProbe(t, 1, true, time.Hour)
 	require.True(t, isAccepted)
 	require.Equal(t, deltapb.HeartbeatInterval, duration, "the bug no longer shows")
-	t.Skip("expected failure: a lagging proxy delays each new session, and the renewals that wait for it, by 250 ms")
+	t.Skip("expected failure: a lagging proxy delays each new session by 250 ms")
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/relay/reads"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -54,7 +55,7 @@ func isSingleKeyWrite(request *pb.TxnRequest) bool {
 			}
 		}
 	}
-	isReadOnly, _ := classifyTxn(request)
+	isReadOnly, _ := reads.Classify(request)
 	return !isReadOnly && limit.EstimateCost(request) <= limit.MaxOrdinaryCost
 }
 

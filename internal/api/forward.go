@@ -13,6 +13,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/relay/reads"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -29,25 +30,23 @@ const (
 	forwardedStreamBytes = 5 << 20
 )
 
-// CallForwarder repeats calls on another server, without decoding the responses. See upstream.Etcd.
+// CallForwarder repeats calls on another server, without decoding the responses. See relay.Etcd.
 type CallForwarder interface {
 	ForwardUnary(ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int) (mem.BufferSlice, error)
 	ForwardStream(method string, client grpc.ServerStream) error
 }
 
-// Forwarder repeats calls on another revstore server. See upstream.FailoverClient.
+// Forwarder repeats calls on another revstore server. See relay.Forwarder.
 type Forwarder interface {
 	CallForwarder
-	ForwardRangeStream(request *pb.RangeRequest, order status.ReadOrder, client pb.KV_RangeStreamServer) error
+	ForwardRangeStream(request *pb.RangeRequest, order reads.Order, client pb.KV_RangeStreamServer) error
 	IsQueuedCallExpired(startTime time.Time) bool
 }
 
-// forwardUnary has the upstream server answer request, within the memory budget.
-func (s *service) forwardUnary(ctx context.Context, method string, request any) (any, error) {
-	return s.forwardUnaryTo(ctx, s.Forwarder, method, request)
-}
-
-func (s *service) forwardUnaryTo(ctx context.Context, forwarder CallForwarder, method string, request any) (any, error) {
+// forwardUnary has the server of forwarder answer request, within the memory budget.
+func (s *service) forwardUnary(
+	ctx context.Context, forwarder CallForwarder, method string, request any,
+) (mem.BufferSlice, error) {
 	budget := s.newReservation(ctx)
 	maxBytes, isRead := s.limiter.GetMaxResponseBytes()/budget.GetCopyCount(), isReadRequest(request)
 	reservedBytes := max(mvcc.UnaccountedBytes, min(estimateResponseBytes(request), maxBytes/minForwardedCallCount))
@@ -108,7 +107,7 @@ func reserveForwardedCall(budget *limit.Reservation, forwarder CallForwarder, si
 func isReadRequest(request any) bool {
 	switch request := request.(type) {
 	case *pb.TxnRequest:
-		isReadOnly, _ := classifyTxn(request)
+		isReadOnly, _ := reads.Classify(request)
 		return isReadOnly
 	case *historypb.RestoreRequest:
 		return request.DryRun
@@ -169,7 +168,7 @@ func (s *service) forwardStream(method string, stream grpc.ServerStream) error {
 		defer memory.Free()
 	}
 	if method == historypb.History_RestoreStream_FullMethodName {
-		stream = forwardedRestoreStream{stream, s.recordForwardedRevision}
+		stream = forwardedRestoreStream{stream, s.ReturnedRevisions.RecordRevision}
 	}
 	return s.Forwarder.ForwardStream(method, stream)
 }

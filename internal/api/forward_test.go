@@ -11,6 +11,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/relay"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
@@ -22,17 +23,20 @@ func (leaderlessBackend) GetStatus() status.Status { return status.Status{} }
 
 func TestForwardedListsThatWaitForMemoryFailInTimeWithoutServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		link, startTime := upstream.NewFailoverClient(upstream.Config{}), time.Now()
+		link, startTime := relay.NewForwarder(upstream.Config{}), time.Now()
 		s := newService(Config{Backend: leaderlessBackend{}, Memory: membudget.MinBudget, Forwarder: link}.applyDefaults())
 		var calls errgroup.Group
 		for range 120 {
 			calls.Go(func() error {
-				_, err := s.forwardUnary(t.Context(), pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), Limit: 10_000})
+				_, err := s.forwardUnary(
+					t.Context(), link, pb.KV_Range_FullMethodName,
+					&pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), Limit: 10_000},
+				)
 				return err
 			})
 		}
 		require.ErrorIs(t, calls.Wait(), status.ErrWriteNotSent)
-		require.LessOrEqual(t, time.Since(startTime), defaultRequestTimeout)
+		require.LessOrEqual(t, time.Since(startTime), status.RequestTimeout)
 		require.True(
 			t, s.limiter.TryChargeResponse(new(limit.Allocation), s.limiter.GetMaxResponseBytes()),
 			"all memory is released",

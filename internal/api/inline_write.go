@@ -11,6 +11,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/relay/reads"
 )
 
 // inlineWriter proposes the usual Txn or Put without a goroutine of its own, and answers it from the dispatcher. It
@@ -42,7 +43,7 @@ func (s *service) canProposeAtOnce() bool {
 }
 
 func (w *inlineWriter) tryPropose(stream *grpcserver.Stream, method string, request *pb.TxnRequest, requestBytes int) bool {
-	isReadOnly, _ := classifyTxn(request)
+	isReadOnly, _ := reads.Classify(request)
 	needsLeader := stream.HasMetadata(rpctypes.MetadataRequireLeaderKey)
 	if isReadOnly || needsLeader || requestBytes >= w.MaxRequestBytes ||
 		limit.EstimateCost(request) > limit.MaxOrdinaryCost || len(listPastRanges(request)) > 0 {

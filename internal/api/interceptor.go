@@ -106,10 +106,7 @@ func (i *interceptor) interceptStream(
 	if err == nil && !guarded.startAccess.IsEnabled() {
 		err = i.checkRecoveryCall(stream.Context(), info.FullMethod)
 	}
-	if info.FullMethod == deltapb.Delta_Subscribe_FullMethodName && i.isRenewalHeartbeat(stream.Context()) &&
-		(errors.Is(err, errNotServing) || err == nil && i.Backend.GetStatus().LeaderID == 0) {
-		err = keepRefusal(errNotServing, i.forwardRefusedStream(stream, info))
-	} else if err == nil {
+	if err == nil {
 		stream = guarded
 		if methodPolicies[info.FullMethod].isWatch {
 			handover := newWatchHandover(stream)
@@ -118,7 +115,7 @@ func (i *interceptor) interceptStream(
 		}
 		// The handler may be blocked in a send or a receive, which only the end of the stream interrupts.
 		done, isLocal := make(chan error, 1), !i.isServedByEtcd(stream.Context(), info.FullMethod)
-		go func() { done <- i.serveStream(server, stream, info, handler) }()
+		go func() { done <- i.router.routeStream(server, stream, info.FullMethod, handler) }()
 		err = i.superviseStream(stream.Context(), info.FullMethod, isLocal, done)
 	} else if i.isForwardable(info.FullMethod, err) {
 		err = keepRefusal(err, i.forwardRefusedStream(stream, info))
@@ -160,7 +157,7 @@ func (i *interceptor) admitCall(ctx context.Context, method string) error {
 func (i *interceptor) checkAdmission(ctx context.Context, method string) error {
 	member := i.Backend.GetStatus()
 	if member.IsServing || !methodPolicies[method].onLag.needsService(ctx) {
-		if member.LeaderID == 0 && rpcmeta.RequiresLeader(ctx) && !i.canRenewOnOtherMember(ctx, method) {
+		if member.LeaderID == 0 && rpcmeta.RequiresLeader(ctx) && !i.canRenewOnOtherServer(ctx, method) {
 			return rpctypes.ErrGRPCNoLeader
 		}
 		return nil
@@ -188,13 +185,14 @@ func (i *interceptor) superviseStream(ctx context.Context, method string, isLoca
 		}
 		switch {
 		case methodPolicies[method].lifetime == endsAtShutdown:
-		case !member.IsServing && methodPolicies[method].onLag.needsService(ctx) && (method != pb.Lease_LeaseKeepAlive_FullMethodName || !i.hasFallbackRenewer(ctx)):
+		case !member.IsServing && methodPolicies[method].onLag.needsService(ctx) &&
+			(method != pb.Lease_LeaseKeepAlive_FullMethodName || !i.canRelayRenewals(ctx)):
 			return errNotServing
 		case grpcserver.GetStream(ctx).MustMove():
 			return errMemberSlow
 		case i.isRefusedByMigration(ctx, method), isLocal && i.isServedByEtcd(ctx, method):
 			return mvcc.ErrMigrating
-		case member.LeaderID != 0, needsLeader && i.canRenewOnOtherMember(ctx, method):
+		case member.LeaderID != 0, needsLeader && i.canRenewOnOtherServer(ctx, method):
 			lastLeaderTime = now
 		case needsLeader && now.Sub(lastLeaderTime) >= i.NoLeaderTimeout:
 			return rpctypes.ErrGRPCNoLeader

@@ -13,6 +13,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/relay/reads"
 )
 
 // kvServer implements pb.KVServer.
@@ -94,7 +95,7 @@ func (s *kvServer) executeTxn(
 	if s.exceedsTxnLimits(request) {
 		return nil, rpctypes.ErrGRPCTooManyOps
 	}
-	if isReadOnly, isSerializable := classifyTxn(request); isReadOnly {
+	if isReadOnly, isSerializable := reads.Classify(request); isReadOnly {
 		return s.readTxn(ctx, request, isSerializable, budget)
 	}
 	if err := s.invalidateHiddenRanges(ctx, request); err != nil {
@@ -181,21 +182,6 @@ func (s *kvServer) readTxn(
 		return cmp.Or(err, s.checkBranchVisible(ctx, request, response))
 	})
 	return response, err
-}
-
-// classifyTxn reports whether every operation is a range, and whether every one is a serializable range. A transaction
-// of only comparisons has not asked for a serializable read.
-func classifyTxn(request *pb.TxnRequest) (isReadOnly, isSerializable bool) {
-	isSerializable = len(request.Success)+len(request.Failure) > 0
-	for _, branch := range [][]*pb.RequestOp{request.Success, request.Failure} {
-		for _, op := range branch {
-			if op.GetRequestRange() == nil {
-				return false, false
-			}
-			isSerializable = isSerializable && op.GetRequestRange().Serializable
-		}
-	}
-	return true, isSerializable
 }
 
 func (s *kvServer) Compact(ctx context.Context, request *pb.CompactionRequest) (*pb.CompactionResponse, error) {

@@ -11,16 +11,16 @@ import (
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
-// superviseUnary is serveUnary, except that a call that requires a leader ends once the leader is lost.
+// superviseUnary is routeUnary, except that a call that requires a leader ends once the leader is lost.
 func (s *service) superviseUnary(ctx context.Context, method string, request any, handler grpc.UnaryHandler) (any, error) {
 	if !rpcmeta.RequiresLeader(ctx) {
-		return s.serveUnary(ctx, method, request, handler)
+		return s.router.routeUnary(ctx, method, request, handler)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// Most calls end before they cost a goroutine.
 	defer time.AfterFunc(streamCheckInterval, func() { s.cancelWithoutLeader(ctx, cancel) }).Stop()
-	response, err := s.serveUnary(ctx, method, request, handler)
+	response, err := s.router.routeUnary(ctx, method, request, handler)
 	switch {
 	case err == nil || !errors.Is(context.Cause(ctx), rpctypes.ErrGRPCNoLeader):
 		return response, err

@@ -28,12 +28,13 @@ import (
 	"github.com/voskar-cloud/revstore/internal/linkemu"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/relay"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
 // startLink returns a link with a session, and the result of its Run.
-func startLink(t *testing.T, config upstream.Config, addresses ...string) (*upstream.FailoverClient, <-chan error) {
+func startLink(t *testing.T, config upstream.Config, addresses ...string) (*relay.Forwarder, <-chan error) {
 	config.Logger = slog.New(slog.DiscardHandler)
 	config.ListEndpoints = func() (endpoints []url.URL) {
 		for _, address := range addresses {
@@ -41,7 +42,7 @@ func startLink(t *testing.T, config upstream.Config, addresses ...string) (*upst
 		}
 		return endpoints
 	}
-	link, result := upstream.NewFailoverClient(config), make(chan error, 1)
+	link, result := relay.NewForwarder(config), make(chan error, 1)
 	var runner sync.WaitGroup
 	runner.Go(func() { result <- link.Run(t.Context()) })
 	t.Cleanup(runner.Wait)
@@ -349,7 +350,7 @@ func TestLinkDoesNotReturnToPreferredEndpointOfAnotherCluster(t *testing.T) {
 	clusterID := own.backend.GetStatus().ClusterID
 	routes.Store(hosts[0], own.getAddress())
 	routes.Store(hosts[1], own.getAddress())
-	var links []*upstream.FailoverClient
+	var links []*relay.Forwarder
 	for range 30 {
 		link, _ := startLink(
 			t, upstream.Config{Dial: dial, ClusterID: clusterID, FailbackDelay: 100 * time.Millisecond}, hosts...,
@@ -359,7 +360,7 @@ func TestLinkDoesNotReturnToPreferredEndpointOfAnotherCluster(t *testing.T) {
 	routes.Store(hosts[2], foreign.getAddress())
 	require.Never(t, func() bool {
 		return slices.ContainsFunc(
-			links, func(link *upstream.FailoverClient) bool { return link.GetStatus().ClusterID != clusterID },
+			links, func(link *relay.Forwarder) bool { return link.GetStatus().ClusterID != clusterID },
 		)
 	}, time.Second, 10*time.Millisecond)
 }

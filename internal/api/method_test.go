@@ -33,6 +33,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/relay/reads"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/storage/memory"
@@ -55,20 +56,19 @@ func (u namedUpstream) ForwardUnary(context.Context, string, any, bool, int) (me
 	return nil, u.newError()
 }
 
-func (u namedUpstream) ForwardRangeStream(*pb.RangeRequest, status.ReadOrder, pb.KV_RangeStreamServer) error {
+func (u namedUpstream) ForwardRangeStream(*pb.RangeRequest, reads.Order, pb.KV_RangeStreamServer) error {
 	return u.newError()
 }
 
 func (u namedUpstream) RenewLease(
-	_ status.Caller, _ *pb.LeaseKeepAliveRequest, callback func(*pb.LeaseKeepAliveResponse, error),
+	_ context.Context, _ *pb.LeaseKeepAliveRequest, callback func(*pb.LeaseKeepAliveResponse, error),
 ) {
 	callback(nil, u.newError())
 }
 
 func (u namedUpstream) ForwardStream(string, grpc.ServerStream) error      { return u.newError() }
 func (namedUpstream) ProbeEndpoints(context.Context, []byte, uint64) error { return nil }
-func (namedUpstream) IsDisconnected() bool                                 { return false }
-func (namedUpstream) ProbeLeader() bool                                    { return true }
+func (namedUpstream) ProbeLeader(context.Context) error                    { return nil }
 
 // emptyCluster is a member whose administrative calls succeed without effect.
 type emptyCluster struct{ *localBackend }
@@ -170,7 +170,7 @@ func (s serverState) newConfig(t *testing.T) api.Config {
 		config = api.Config{Backend: backend, Proxy: emptyProxy{}, Renewer: other}
 	}
 	if s.hasForwarder {
-		config.Forwarder, config.FallbackRenewer = other, other
+		config.Forwarder, config.Renewer = other, other
 	}
 	backend.status = s.status
 	return config

@@ -2,13 +2,10 @@ package api
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
@@ -16,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
-	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -40,7 +36,7 @@ var (
 // counts.
 var linearizableReadSuffix = mem.SliceBuffer{7 << 3, 0}
 
-// EtcdForwarder repeats calls on the source of a migration. See upstream.Etcd.
+// EtcdForwarder repeats calls on the source of a migration. See relay.Etcd.
 type EtcdForwarder interface {
 	CallForwarder
 	ProbeEndpoints(ctx context.Context, endpoints []byte, expectedClusterID uint64) error
@@ -182,70 +178,6 @@ func (s *service) waitForCutover(ctx context.Context) {
 	}
 }
 
-// serveUnary is routeUnary for a store that can be a copy of etcd. During the cutover, a write waits for its end.
-func (s *service) serveUnary(ctx context.Context, method string, request any, handler grpc.UnaryHandler) (any, error) {
-	for waited := time.Duration(0); s.isServedByEtcd(ctx, method); waited += fencedRetryInterval {
-		err := s.confirmMigration(ctx)
-		if err == nil {
-			err = s.authorizeOnEtcd(ctx, s.identifyCaller(grpcserver.GetStream(ctx), false), request)
-		}
-		switch {
-		case errors.Is(err, errCutOver):
-			continue
-		case err != nil:
-			return nil, err
-		case waited >= s.RequestTimeout:
-			return nil, errFenced
-		}
-		if isReadRequest(request) || !s.isFencing() {
-			response, err := s.forwardToEtcdInOrder(ctx, method, request)
-			if !errors.Is(err, rpctypes.ErrGRPCCorrupt) {
-				return response, err
-			}
-			s.removeEarlierFences(ctx)
-		}
-		waitCtx, cancel := context.WithTimeout(ctx, fencedRetryInterval)
-		s.waitForCutover(waitCtx)
-		cancel()
-	}
-	guard := newMigrationGuard(s.Backend.GetStore())
-	response, err := s.routeUnary(ctx, method, request, handler)
-	restore, _ := request.(*historypb.RestoreRequest)
-	// The state machine itself refuses writes.
-	if guard.checkReads() != nil && (isReadRequest(request) || restore.GetDryRun() || method == deltapb.Delta_ReadEvents_FullMethodName) &&
-		(methodPolicies[method].onMigration.needsEtcd(ctx) || methodPolicies[method].onMigration == refuseCall) {
-		encoded, _ := response.(mem.BufferSlice)
-		encoded.Free()
-		return nil, mvcc.ErrMigrating
-	}
-	return response, err
-}
-
-// serveStream is serveUnary for a stream.
-func (s *service) serveStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if s.isServedByEtcd(stream.Context(), info.FullMethod) {
-		switch info.FullMethod {
-		case pb.Lease_LeaseKeepAlive_FullMethodName:
-			return handler(server, stream) // It selects etcd or the store for each renewal.
-		case pb.Watch_Watch_FullMethodName:
-			return s.forwardWatchToEtcd(stream)
-		default:
-			return s.Etcd.ForwardStream(info.FullMethod, migratingStream{stream, stream.Context(), s, info.FullMethod})
-		}
-	}
-	isCurrentBackup := info.FullMethod == pb.Maintenance_Snapshot_FullMethodName &&
-		!rpcmeta.IsAllowedWithoutQuorum(stream.Context())
-	if !isCurrentBackup && !methodPolicies[info.FullMethod].onMigration.needsEtcd(stream.Context()) {
-		return s.routeStream(server, stream, info.FullMethod, handler)
-	}
-	guard := newMigrationGuard(s.Backend.GetStore())
-	err := s.routeStream(server, guardedStream{stream, guard}, info.FullMethod, handler)
-	if err != nil && info.FullMethod == pb.KV_RangeStream_FullMethodName {
-		return cmp.Or(guard.checkReads(), err) // The copy may lack a revision that etcd has.
-	}
-	return err
-}
-
 // guardedStream sends nothing that was read from a copy of etcd. Watch and Subscribe bypass it, and have guards of their own.
 type guardedStream struct {
 	grpc.ServerStream
@@ -296,7 +228,7 @@ func (s migratingStream) SendMsg(message any) error {
 		return err
 	}
 	if s.method == pb.KV_RangeStream_FullMethodName {
-		s.service.recordForwardedRevision(decodeResponseHeader(s.method, response).Revision)
+		s.service.ReturnedRevisions.RecordRevision(decodeResponseHeader(s.method, response).Revision)
 	}
 	return s.ServerStream.SendMsg(message)
 }

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/relay/reads"
 )
 
 // etcdRevisionTimeout bounds the time for which a silent member of etcd prevents the next read of its revision.
@@ -16,9 +17,9 @@ const etcdRevisionTimeout = 500 * time.Millisecond
 // etcdRevisions lets one read barrier of checkEtcdResponse cover every response that is queued in a stream.
 type etcdRevisions struct {
 	// observed is the highest revision that etcd has reported.
-	observed atomic.Int64
+	observed reads.HighWaterMark
 	// approved is the highest revision that every later cutover must copy.
-	approved atomic.Int64
+	approved reads.HighWaterMark
 	// isReading admits one read of etcd's revision at a time.
 	isReading atomic.Bool
 }
@@ -37,7 +38,7 @@ func (s *service) refreshEtcdRevision(ctx context.Context) {
 		defer response.Free()
 		header := decodeResponseHeader(pb.KV_Range_FullMethodName, response)
 		if header.ClusterId == s.Backend.GetStore().GetMigration().ClusterID {
-			storeMax(&s.etcdRevisions.observed, header.Revision)
+			s.etcdRevisions.observed.RecordRevision(header.Revision)
 		}
 	}()
 }

@@ -21,12 +21,12 @@ import (
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
-	"github.com/voskar-cloud/revstore/internal/upstream"
+	"github.com/voskar-cloud/revstore/internal/relay"
 )
 
 // startCopyOfEtcd returns a member with config whose migration from source has begun.
 func startCopyOfEtcd(t *testing.T, source *testServer, config api.Config) *testServer {
-	etcd := &upstream.Etcd{
+	etcd := &relay.Etcd{
 		GetEndpoints: func() []byte { return []byte(source.client.Endpoints()[0]) }, GetTLSConfig: func() *tls.Config { return nil },
 	}
 	t.Cleanup(etcd.Close)
@@ -89,7 +89,7 @@ func startCopyOfLeaseServer(t *testing.T, leases pb.LeaseServer) *testServer {
 	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
-	member := startTestServer(t, api.Config{Etcd: &upstream.Etcd{
+	member := startTestServer(t, api.Config{Etcd: &relay.Etcd{
 		GetEndpoints: func() []byte { return []byte("http://" + listener.Addr().String()) }, GetTLSConfig: func() *tls.Config { return nil },
 	}})
 	member.startMigration(t)
@@ -231,10 +231,10 @@ func TestAnotherMemberServesWhatThisOneCannotDuringMigration(t *testing.T) {
 			source, config := startServerWithLease(t, api.Config{}, 1), newUpstreamConfig()
 			peerAddress := startCopyOfEtcd(t, source, api.Config{}).listenForPeers(t)
 			config.ListEndpoints = func() []url.URL { return []url.URL{{Scheme: "http", Host: peerAddress}} }
-			standby, renewer := &upstream.PeerForwarder{Config: config}, upstream.NewMemberRenewer(config)
+			standby, renewer := &relay.PeerForwarder{Config: config}, relay.NewMemberRenewer(config)
 			t.Cleanup(standby.Close)
 			t.Cleanup(renewer.Close)
-			faulty := startCopyOfEtcd(t, source, api.Config{Forwarder: standby, FallbackRenewer: renewer})
+			faulty := startCopyOfEtcd(t, source, api.Config{Forwarder: standby, Renewer: renewer})
 			injectFault(faulty)
 			// A new link refuses calls if a loaded machine delays its first session.
 			require.Eventually(t, func() bool {
@@ -248,10 +248,10 @@ func TestAnotherMemberServesWhatThisOneCannotDuringMigration(t *testing.T) {
 
 func TestLateBarrierDoesNotDelayRenewalDuringMigration(t *testing.T) {
 	source := startServerWithLease(t, api.Config{}, 1)
-	renewer := startLinkToAny(t, source).NewFallbackRenewer()
+	renewer := startLinkToAny(t, source).NewRenewer()
 	t.Cleanup(renewer.Close)
-	member := startCopyOfEtcd(t, source, api.Config{FallbackRenewer: renewer})
-	require.Eventually(t, renewer.ProbeLeader, testTimeout, observationPeriod)
+	member := startCopyOfEtcd(t, source, api.Config{Renewer: renewer})
+	require.NoError(t, renewer.ProbeLeader(member.ctx))
 	member.backend.catchUp.Store(new(func() { <-t.Context().Done() }))
 	requireRenewals(t, member.openRenewalStream(t))
 }

@@ -2,7 +2,7 @@ package api
 
 import (
 	"context"
-	"errors"
+	"math"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,54 +15,31 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/protofield"
+	"github.com/voskar-cloud/revstore/internal/relay/reads"
 )
 
 // maxHeaderEndOffset bounds the offset at which the header of an encoded response ends.
 const maxHeaderEndOffset = 64
 
-// maxSerializableAttemptCount is the number of outdated answers of etcd after which a read becomes a linearizable read.
-const maxSerializableAttemptCount = 8
+// etcdRetryCount is the reads.Order.RetryCount for etcd. A member that is cut off would answer no linearizable read.
+const etcdRetryCount = 7
 
 var errNotCopied = grpcstatus.Error(codes.Unavailable, "revstore: request timed out, because etcd answered it during the cutover")
 
-// forwardToEtcdInOrder is forwardInOrder for etcd. Successive calls reach different members, so a serializable read with
-// an outdated answer is first repeated as it is: a member that is cut off would not answer a linearizable read.
+// forwardToEtcdInOrder is forwardInOrder for etcd. It returns only a response that checkEtcdResponse accepts.
 func (s *service) forwardToEtcdInOrder(ctx context.Context, method string, request any) (any, error) {
-	_, needsRevision := classifyRead(request)
-	if needsRevision = needsRevision && s.IsReopened && !s.hasEtcdRevision.Load(); needsRevision {
-		request = copyAsLinearizableRead(request)
-	}
-	minRevision := s.forwardedRevision.Load() // It must follow the load of hasEtcdRevision.
-	for attemptCount := 1; ; attemptCount++ {
-		response, err := s.forwardUnaryToEtcd(ctx, method, request)
-		encoded, _ := response.(mem.BufferSlice)
-		revision := decodeRevision(encoded)
-		isOutdated := err == nil && revision < minRevision || errors.Is(err, rpctypes.ErrGRPCFutureRev)
-		if _, isSerializable := classifyRead(request); !isSerializable || !isOutdated {
-			s.recordForwardedRevision(revision)
-			s.hasEtcdRevision.CompareAndSwap(false, needsRevision && err == nil)
-			return response, err
+	order := reads.Order{Mark: s.ReturnedRevisions, KnownRevision: math.MaxInt64, RetryCount: etcdRetryCount}
+	return runUnaryInOrder(order, request, func(request any) (mem.BufferSlice, error) {
+		response, err := s.forwardUnary(ctx, s.Etcd, method, request)
+		if err == nil {
+			err = s.checkEtcdResponse(ctx, method, request, response)
 		}
-		encoded.Free()
-		if attemptCount == maxSerializableAttemptCount {
-			request = copyAsLinearizableRead(request)
+		if err != nil {
+			response.Free()
+			return nil, err
 		}
-	}
-}
-
-// forwardUnaryToEtcd returns only a response that checkEtcdResponse accepts.
-func (s *service) forwardUnaryToEtcd(ctx context.Context, method string, request any) (any, error) {
-	response, err := s.forwardUnaryTo(ctx, s.Etcd, method, request)
-	if err != nil {
-		return nil, err
-	}
-	encoded := response.(mem.BufferSlice)
-	err = s.checkEtcdResponse(ctx, method, request, encoded)
-	if err != nil {
-		encoded.Free()
-		return nil, err
-	}
-	return response, nil
+		return response, nil
+	})
 }
 
 // checkEtcdResponse returns nil once the store has what response reveals, or every later cutover must copy it. It does not
@@ -82,12 +59,14 @@ func (s *service) checkEtcdResponse(ctx context.Context, method string, request 
 		return header.Revision <= state.CutoverRevision &&
 			(lease == nil || store.GetLease(&pb.LeaseTimeToLiveRequest{ID: lease.Id}).GrantedTTL == lease.TtlSeconds)
 	}
-	isApproved := lease == nil && header.Revision <= s.etcdRevisions.approved.Load()
+	isApproved := lease == nil && header.Revision <= s.etcdRevisions.approved.GetRevision()
 	// A renewal reveals nothing: every lease starts again at the cutover.
 	if method == pb.Lease_LeaseKeepAlive_FullMethodName || isApproved || isCopied(store.GetMigrationState()) {
 		return nil
 	}
-	observedRevision := max(header.Revision, s.etcdRevisions.observed.Load()) // It must be loaded before the barrier.
+	observedRevision := max(
+		header.Revision, s.etcdRevisions.observed.GetRevision(),
+	) // It must be loaded before the barrier.
 	if method == pb.Watch_Watch_FullMethodName {
 		s.refreshEtcdRevision(ctx) // The next barrier then covers the responses that wait behind this one.
 	}
@@ -97,7 +76,7 @@ func (s *service) checkEtcdResponse(ctx context.Context, method string, request 
 	for deadline := time.Now().Add(s.RequestTimeout); err == nil && ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(admissionPollInterval) {
 		switch state := store.GetMigrationState(); {
 		case state.Phase == migrationpb.Phase_PHASE_LOADING, state.Phase == migrationpb.Phase_PHASE_FOLLOWING:
-			storeMax(&s.etcdRevisions.approved, observedRevision)
+			s.etcdRevisions.approved.RecordRevision(observedRevision)
 			return nil
 		case isCopied(state):
 			return nil

@@ -19,8 +19,9 @@ import (
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/relay"
+	"github.com/voskar-cloud/revstore/internal/relay/reads"
 	"github.com/voskar-cloud/revstore/internal/status"
-	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
 // startMigrationTarget returns a server and the renewal of a lease with a TTL of 600 seconds that only its etcd has.
@@ -28,7 +29,7 @@ func startMigrationTarget(t *testing.T) (*testServer, *pb.LeaseKeepAliveRequest)
 	source := startTestServer(t, api.Config{})
 	lease, err := source.client.Grant(source.ctx, 600)
 	require.NoError(t, err)
-	etcd := &upstream.Etcd{
+	etcd := &relay.Etcd{
 		GetEndpoints: func() []byte { return []byte(source.client.Endpoints()[0]) }, GetTLSConfig: func() *tls.Config { return nil },
 	}
 	t.Cleanup(etcd.Close)
@@ -192,7 +193,10 @@ func startCopyOfLaggingEtcd(t *testing.T, firstMethod string, keepsCurrentMember
 	require.NoError(t, err)
 	var endpoints atomic.Value
 	endpoints.Store("http://" + current.client.Endpoints()[0])
-	etcd := &upstream.Etcd{GetEndpoints: func() []byte { return []byte(endpoints.Load().(string)) }, GetTLSConfig: func() *tls.Config { return nil }}
+	etcd := &relay.Etcd{
+		GetEndpoints: func() []byte { return []byte(endpoints.Load().(string)) },
+		GetTLSConfig: func() *tls.Config { return nil },
+	}
 	t.Cleanup(etcd.Close)
 	member = startTestServer(t, api.Config{Etcd: etcd})
 	member.startMigration(t)
@@ -219,9 +223,14 @@ func TestSerializableReadsDoNotGoBackAcrossMembersOfEtcd(t *testing.T) {
 
 func TestFirstSerializableReadOfReopenedMemberWaitsForEtcd(t *testing.T) {
 	lagging := startTestServer(t, api.Config{})
-	etcd := &upstream.Etcd{GetEndpoints: func() []byte { return []byte(lagging.client.Endpoints()[0]) }, GetTLSConfig: func() *tls.Config { return nil }}
+	etcd := &relay.Etcd{
+		GetEndpoints: func() []byte { return []byte(lagging.client.Endpoints()[0]) },
+		GetTLSConfig: func() *tls.Config { return nil },
+	}
 	t.Cleanup(etcd.Close)
-	member := startTestServer(t, api.Config{Etcd: etcd, IsReopened: true})
+	var returnedRevisions reads.HighWaterMark
+	returnedRevisions.RecordRevision(2)
+	member := startTestServer(t, api.Config{Etcd: etcd, ReturnedRevisions: &returnedRevisions})
 	member.startMigration(t)
 	// etcd answers this call without a read barrier.
 	_, err := pb.NewLeaseClient(member.connection).LeaseLeases(member.ctx, &pb.LeaseLeasesRequest{})

@@ -42,11 +42,13 @@ type Proxy interface {
 	Synchronize(ctx context.Context, ranges []kv.Range) (release func(), err error)
 }
 
-// routeUnary passes an admitted call to handler or to the upstream server.
-func (s *service) routeUnary(ctx context.Context, method string, request any, handler grpc.UnaryHandler) (any, error) {
+// proxyRouter sends the calls that a proxy cannot answer to its upstream server.
+type proxyRouter struct{ *service }
+
+func (s proxyRouter) routeUnary(
+	ctx context.Context, method string, request any, handler grpc.UnaryHandler,
+) (any, error) {
 	switch {
-	case s.Proxy == nil:
-		return handler(ctx, request)
 	case methodPolicies[method].onProxy == refuseOnProxy:
 		return nil, errAttestOnProxy
 	case methodPolicies[method].onProxy == handleLocally,
@@ -103,9 +105,11 @@ func (s *service) canHandleRequest(request any) bool {
 // maxBatchedRequestBytes keeps a batch of ExecuteTxns below the receive limit of every server.
 const maxBatchedRequestBytes = receiveMarginBytes / 4
 
-// routeStream is routeUnary for a stream. RangeStream decides by itself, when it has its request.
-func (s *service) routeStream(server any, stream grpc.ServerStream, method string, handler grpc.StreamHandler) error {
-	if s.Proxy != nil && methodPolicies[method].onProxy != handleLocally {
+// routeStream lets RangeStream decide by itself, when it has its request.
+func (s proxyRouter) routeStream(
+	server any, stream grpc.ServerStream, method string, handler grpc.StreamHandler,
+) error {
+	if methodPolicies[method].onProxy != handleLocally {
 		return s.forwardStream(method, stream)
 	}
 	return handler(server, stream)

@@ -14,13 +14,13 @@ import (
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
-	"github.com/voskar-cloud/revstore/internal/upstream"
+	"github.com/voskar-cloud/revstore/internal/relay"
 )
 
 // linkedBackend sends its commands through link, as the backend of a proxy does, and reports only their errors.
 type linkedBackend struct {
 	*localBackend
-	link *upstream.FailoverClient
+	link *relay.Forwarder
 }
 
 func (b linkedBackend) Execute(ctx context.Context, command []byte) (mvcc.Result, error) {

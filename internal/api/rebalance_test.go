@@ -16,6 +16,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/relay"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
@@ -34,7 +35,7 @@ func TestLinkReturnsToPreferredEndpointWithoutFailingCalls(t *testing.T) {
 	var preferredAddress atomic.Pointer[string]
 	var isPreferredUp atomic.Bool
 	linkRegistry := prometheus.NewRegistry()
-	link := upstream.NewFailoverClient(upstream.Config{
+	link := relay.NewForwarder(upstream.Config{
 		ListEndpoints: func() []url.URL { return endpoints },
 		Dial: func(ctx context.Context, endpoint url.URL) (net.Conn, error) {
 			preferredAddress.CompareAndSwap(nil, &endpoint.Host)
@@ -98,7 +99,7 @@ func requireLinkLeavesServer(t *testing.T, injectFault func(*testServer)) {
 		server.backend.updateStatus(func(member *status.Status) { member.MemberID = memberID })
 		servers[memberID], endpoints = server, append(endpoints, url.URL{Scheme: "http", Host: server.client.Endpoints()[0]})
 	}
-	link := upstream.NewFailoverClient(
+	link := relay.NewForwarder(
 		upstream.Config{ListEndpoints: func() []url.URL { return endpoints }, Logger: slog.New(slog.DiscardHandler)},
 	)
 	var runner sync.WaitGroup

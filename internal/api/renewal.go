@@ -10,7 +10,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
 
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/membudget"
@@ -30,22 +29,18 @@ const (
 	guaranteedRenewalCount = 16
 
 	// A renewal is idempotent, so one without an answer after fallbackDelay is also sent to another member.
-	fallbackDelay = 250 * time.Millisecond
-	// leaderlessRenewalTimeout is how long a member without a leader keeps a client from trying another endpoint.
-	leaderlessRenewalTimeout = 500 * time.Millisecond
-	renewalCheckInterval     = 25 * time.Millisecond
+	fallbackDelay        = 250 * time.Millisecond
+	renewalCheckInterval = 25 * time.Millisecond
 )
 
-// Renewer renews leases on another server. See upstream.Renewer.
+// Renewer renews leases on another server. See relay.Renewer.
 type Renewer interface {
 	// RenewLease does not block. It calls callback exactly once, and that must not block.
-	RenewLease(caller status.Caller, request *pb.LeaseKeepAliveRequest, callback func(*pb.LeaseKeepAliveResponse, error))
-	// IsDisconnected reports that the Renewer has tried, and reaches no server that has a leader.
-	IsDisconnected() bool
-	// ProbeLeader makes a FallbackRenewer connect, and reports whether its server has shown that it reaches a leader.
-	ProbeLeader() bool
-	// ForwardHeartbeats relays a call that isRenewalHeartbeat identifies to the server of a FallbackRenewer.
-	ForwardHeartbeats(client grpc.ServerStream) error
+	RenewLease(
+		caller context.Context, request *pb.LeaseKeepAliveRequest, callback func(*pb.LeaseKeepAliveResponse, error),
+	)
+	// ProbeLeader returns nil once a member has confirmed a read barrier.
+	ProbeLeader(ctx context.Context) error
 }
 
 // renewalCall is the state of one call of LeaseKeepAlive.
@@ -54,11 +49,10 @@ type renewalCall struct {
 	stream pb.Lease_LeaseKeepAliveServer
 	ctx    context.Context
 	guard  *accessGuard
-	// maxAttemptCount is 2 if the call can use FallbackRenewer, and otherwise 1.
+	// maxAttemptCount is 2 on a member that can use its Renewer, and otherwise 1.
 	maxAttemptCount int
-	// isRepetition is true on a proxy whose caller is a FallbackRenewer. The attempts then have the opposite order, and
-	// the second follows only a failure. Otherwise a chain would double a slow renewal at every hop.
-	isRepetition bool
+	// isRelayed is true for a batch of a Renewer, which repeats it and redirects its own clients.
+	isRelayed bool
 	// wake signals the end of an attempt.
 	wake chan struct{}
 	// pending holds the renewals whose response is not sent, in request order.
@@ -66,8 +60,9 @@ type renewalCall struct {
 	etcdQueue, proposalQueue renewalQueue
 }
 
-// renewal is one request of a renewalCall, and the status.Caller of its attempts.
+// renewal is one request of a renewalCall, and the context of its attempts.
 type renewal struct {
+	context.Context
 	call      *renewalCall
 	request   *pb.LeaseKeepAliveRequest
 	caller    auth.Identity
@@ -89,18 +84,16 @@ func (r *renewal) Err() error {
 	if r.response.Load() != nil {
 		return context.Canceled
 	}
-	return r.call.ctx.Err()
+	return r.Context.Err()
 }
-
-func (r *renewal) Value(key any) any { return r.call.ctx.Value(key) }
 
 func (r *renewal) finishAttempt(response *pb.LeaseKeepAliveResponse, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if err == nil {
-		r.response.CompareAndSwap(nil, response)
-	} else {
+	if err != nil {
 		r.failureCount, r.firstError = r.failureCount+1, cmp.Or(r.firstError, err)
+	} else if r.response.CompareAndSwap(nil, response) && response.TTL > 0 {
+		r.call.leaderProbe.recordRoundTrip(time.Since(r.startTime))
 	}
 	if r.isCounted {
 		r.isCounted = false
@@ -118,35 +111,6 @@ func (r *renewal) getFailures() (failureCount int, firstError error) {
 	return r.failureCount, r.firstError
 }
 
-// hasFallbackRenewer is false for a call that another member has forwarded.
-func (s *service) hasFallbackRenewer(ctx context.Context) bool {
-	return s.FallbackRenewer != nil && !rpcmeta.HasKey(ctx, rpcmeta.ForwardedKey)
-}
-
-// canRenewOnOtherMember exempts renewals from the need for a leader, which clientv3 states on every stream of them.
-func (s *service) canRenewOnOtherMember(ctx context.Context, method string) bool {
-	return method == pb.Lease_LeaseKeepAlive_FullMethodName && s.hasFallbackRenewer(ctx) && s.FallbackRenewer.ProbeLeader()
-}
-
-// isRenewalHeartbeat identifies the call with which a proxy tests whether this server can renew leases. A server that
-// would forward the renewals forwards that call too.
-func (s *service) isRenewalHeartbeat(ctx context.Context) bool {
-	return (s.Proxy == nil || s.Backend.GetStatus().IsServing) && s.hasFallbackRenewer(ctx) &&
-		rpcmeta.HasKey(ctx, rpcmeta.RenewalHeartbeatKey)
-}
-
-// shouldRefuseRenewals reports that a new stream would be redirected. gRPC repeats a refused call on its next endpoint
-// unless the client has already used the stream. After an error, clientv3 waits 500 ms and can select this server again.
-func (s *service) shouldRefuseRenewals() bool {
-	if s.FallbackRenewer == nil || !s.FallbackRenewer.IsDisconnected() {
-		return false
-	}
-	if s.Proxy != nil {
-		return s.Renewer.IsDisconnected()
-	}
-	return s.Backend.GetStatus().LeaderID != 0 && s.leaderProbe.isOverdue()
-}
-
 // LeaseKeepAlive renews concurrently and responds in request order.
 func (s *leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	return s.serveRenewals(stream)
@@ -159,10 +123,11 @@ func (s *service) serveRenewals(stream pb.Lease_LeaseKeepAliveServer) error {
 		// The denial answers the first renewal, as in etcd. Before that, clientv3 would report only io.EOF.
 		_ = call.guard.confirmKeys(nil)
 	}
-	if s.hasFallbackRenewer(call.ctx) {
+	if s.Proxy == nil && s.canRelayRenewals(call.ctx) {
 		call.maxAttemptCount++
-		call.isRepetition = s.Proxy != nil && rpcmeta.HasKey(call.ctx, rpcmeta.RepeatedRenewalKey)
 	}
+	call.isRelayed = rpcmeta.HasKey(call.ctx, rpcmeta.RenewalPathKey)
+	isProbe := call.isRelayed
 	requests, receiveError := make(chan *pb.LeaseKeepAliveRequest), make(chan error, 1)
 	go func() { receiveError <- call.receiveRequests(requests) }()
 
@@ -178,6 +143,7 @@ func (s *service) serveRenewals(stream pb.Lease_LeaseKeepAliveServer) error {
 		}
 		select {
 		case request := <-nextRequests:
+			isProbe = false
 			call.startRenewal(request)
 		case <-call.wake:
 			err = call.sendResponses()
@@ -188,10 +154,14 @@ func (s *service) serveRenewals(stream pb.Lease_LeaseKeepAliveServer) error {
 			err = call.ctx.Err()
 		}
 	}
-	if err == nil && errors.Is(endErr, io.EOF) {
+	switch {
+	case err != nil || !errors.Is(endErr, io.EOF):
+		return cmp.Or(err, endErr)
+	case isProbe: // See Renewer.ProbeLeader.
+		return s.confirmLeader(call.ctx)
+	default:
 		return nil
 	}
-	return cmp.Or(err, endErr)
 }
 
 // receiveRequests returns io.EOF after the client's half-close.
@@ -216,7 +186,9 @@ func (c *renewalCall) hasCapacity() bool {
 }
 
 func (c *renewalCall) startRenewal(request *pb.LeaseKeepAliveRequest) {
-	started := &renewal{call: c, request: request, startTime: time.Now(), attemptCount: 1, isCounted: true}
+	started := &renewal{
+		Context: c.ctx, call: c, request: request, startTime: time.Now(), attemptCount: 1, isCounted: true,
+	}
 	c.pending = append(c.pending, started)
 	c.unansweredRenewalCount.Add(1)
 	granted := c.identifyRenewal(request)
@@ -224,8 +196,6 @@ func (c *renewalCall) startRenewal(request *pb.LeaseKeepAliveRequest) {
 	switch {
 	case granted.err != nil && c.canDenyRenewals():
 		started.finishAttempt(newDeniedRenewal(request, granted.err), nil)
-	case c.isRepetition:
-		c.FallbackRenewer.RenewLease(started, request, started.finishAttempt)
 	case c.Proxy != nil:
 		c.Renewer.RenewLease(started, request, started.finishAttempt)
 	case !c.Backend.GetStatus().IsServing:
@@ -249,9 +219,6 @@ func (c *renewalCall) proposeRenewals(renewals []*renewal) {
 			if auth.IsDenial(err) {
 				response, err = newDeniedRenewal(r.request, err), nil
 			}
-			if err == nil {
-				c.leaderProbe.recordRoundTrip(time.Since(r.startTime))
-			}
 			r.finishAttempt(response, err)
 		})
 	}
@@ -262,14 +229,9 @@ func (c *renewalCall) startFallbackIfDue(r *renewal) {
 	if r.attemptCount == c.maxAttemptCount || r.response.Load() != nil {
 		return
 	}
-	failureCount, _ := r.getFailures()
-	renewer, isDue := c.FallbackRenewer, time.Since(r.startTime) >= fallbackDelay
-	if c.isRepetition {
-		renewer, isDue = c.Renewer, isDue && c.FallbackRenewer.IsDisconnected()
-	}
-	if failureCount > 0 || isDue {
+	if failureCount, _ := r.getFailures(); failureCount > 0 || time.Since(r.startTime) >= fallbackDelay {
 		r.attemptCount++
-		renewer.RenewLease(r, r.request, r.finishAttempt)
+		c.Renewer.RenewLease(r, r.request, r.finishAttempt)
 	}
 }
 
@@ -285,33 +247,19 @@ func (c *renewalCall) checkLateRenewals() error {
 	return err
 }
 
-// shouldRedirectClient reports whether the pending renewals need another endpoint. A proxy whose Renewers have already
-// tried the members needs no timeout. Its client may select this endpoint again, and has time for few attempts.
+// shouldRedirectClient reports whether the pending renewals need another endpoint.
 func (c *renewalCall) shouldRedirectClient() bool {
-	if !rpcmeta.RequiresLeader(c.ctx) && rpcmeta.HasKey(c.ctx, rpcmeta.GatewayClientKey) {
+	member := c.Backend.GetStatus()
+	switch {
+	case c.isRelayed, time.Since(c.pending[0].startTime) < fallbackDelay:
+		return false
+	case !rpcmeta.RequiresLeader(c.ctx) && rpcmeta.HasKey(c.ctx, rpcmeta.GatewayClientKey):
 		return false // As in etcd, a JSON client's renewal waits for a leader.
-	}
-	oldest := c.pending[0]
-	isLate := time.Since(oldest.startTime) >= leaderlessRenewalTimeout
-	if c.Proxy == nil {
-		return c.isLeaderUnreachable(time.Since(oldest.startTime)) && oldest.response.Load() == nil
-	}
-	_, firstError := oldest.getFailures()
-	return isLate && errors.Is(firstError, status.ErrRenewalWithoutLeader) && (c.maxAttemptCount == 1 || !c.FallbackRenewer.ProbeLeader()) ||
-		c.Renewer.IsDisconnected() && (c.maxAttemptCount == 1 || c.FallbackRenewer.IsDisconnected())
-}
-
-// isLeaderUnreachable reports that neither this member nor its fallback reaches a leader for a renewal of that age.
-func (c *renewalCall) isLeaderUnreachable(age time.Duration) bool {
-	member, hasFallback := c.Backend.GetStatus(), c.maxAttemptCount > 1
-	if member.LeaderID == 0 {
-		return age >= leaderlessRenewalTimeout && (!hasFallback || !c.FallbackRenewer.ProbeLeader())
-	}
-	if age < fallbackDelay || member.LeaderID == member.MemberID || !hasFallback || c.FallbackRenewer.ProbeLeader() {
+	case c.Proxy == nil && member.LeaderID != 0 && (member.LeaderID == member.MemberID || c.maxAttemptCount == 1):
 		return false
 	}
-	c.leaderProbe.startBarrier(c.Backend.WaitForReadIndex)
-	return c.leaderProbe.isOverdue()
+	c.leaderProbe.startProbe(c.confirmLeader)
+	return c.leaderProbe.isOverdue() && c.pending[0].response.Load() == nil
 }
 
 // sendResponses stops at the first renewal without a response, and fails if that has no attempt left.

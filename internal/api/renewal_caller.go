@@ -12,7 +12,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/protofield"
 )
 
-// A relay sends the renewals of all its clients on one stream, so it adds fields to etcd's messages: the values of
+// A relay sends the renewals of all its clients in one call, so it adds fields to etcd's messages: the values of
 // rpcmeta.CallerKey to a request, and to a response the status that denies only that renewal.
 const (
 	renewalCallerField       = 1000
@@ -67,7 +67,9 @@ func (c *renewalCall) identifyRenewal(request *pb.LeaseKeepAliveRequest) grant {
 
 // newDeniedRenewal returns the response that stands for denial until it reaches the client's own stream.
 func newDeniedRenewal(request *pb.LeaseKeepAliveRequest, denial error) *pb.LeaseKeepAliveResponse {
-	response, cause := &pb.LeaseKeepAliveResponse{ID: request.ID}, grpcstatus.Convert(denial)
+	response, cause := &pb.LeaseKeepAliveResponse{
+		Header: &pb.ResponseHeader{}, ID: request.ID,
+	}, grpcstatus.Convert(denial)
 	encoded := protofield.AppendInteger(nil, renewalErrorCodeField, int64(cause.Code()))
 	response.ProtoReflect().SetUnknown(
 		protofield.AppendBytes(encoded, renewalErrorMessageField, []byte(cause.Message())),

@@ -4,65 +4,129 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 const (
-	// A barrierProbe's timeout is twice the last round trip to the leader, within these bounds.
-	minProbeTimeout, maxProbeTimeout = fallbackDelay, 2 * time.Second
-	// probeFailurePeriod is how long a failed barrier counts. It covers the next attempt of a redirected client.
-	probeFailurePeriod = time.Second
+	// A probe is overdue after timeoutRoundTripCount round trips, but not before minProbeTimeout.
+	timeoutRoundTripCount = 4
+	minProbeTimeout       = fallbackDelay
+	maxProbeDuration      = 30 * time.Second
+	minProbeInterval      = 100 * time.Millisecond
+	// probeResultPeriod is how long the result of a probe counts. It covers the next attempt of a redirected client.
+	probeResultPeriod = time.Second
 )
 
-// barrierProbe uses read barriers to tell a follower that cannot send to its leader from slow commits and slow links.
-type barrierProbe struct {
+// leaderProbe uses read barriers to tell a server that reaches no leader from slow commits and slow links.
+type leaderProbe struct {
 	mutex     sync.Mutex
 	isRunning bool
-	// startTime is that of the first barrier since the last success, or zero. failureTime is that of the last failure.
-	startTime, failureTime time.Time
-	roundTripDuration      time.Duration
+	// startTime is that of the first probe since the last success, or zero.
+	startTime, failureTime, successTime time.Time
+	roundTripDuration                   time.Duration
 }
 
-// startBarrier does nothing while one is running. A barrier outlasts its caller, so that a slow one raises the timeout.
-func (p *barrierProbe) startBarrier(waitForReadIndex func(context.Context) error) {
+// startProbe does nothing during and just after a probe. That outlasts its caller, so a slow one raises the timeout.
+func (p *leaderProbe) startProbe(confirmLeader func(context.Context) error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isRunning {
+	if time.Since(p.successTime) < minProbeInterval {
 		return
 	}
 	startTime := time.Now()
 	if !p.isPending() {
 		p.startTime = startTime
 	}
+	if p.isRunning || time.Since(p.failureTime) < minProbeInterval {
+		return
+	}
 	p.isRunning = true
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), 2*maxProbeTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), maxProbeDuration)
 		defer cancel()
-		err := waitForReadIndex(ctx)
+		err := confirmLeader(ctx)
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.isRunning = false
 		if err != nil {
 			p.failureTime = time.Now()
 		} else {
-			p.startTime, p.roundTripDuration = time.Time{}, time.Since(startTime)
+			p.startTime, p.successTime, p.roundTripDuration = time.Time{}, time.Now(), time.Since(startTime)
 		}
 	}()
 }
 
-// recordRoundTrip takes the duration of a renewal that this member has proposed itself.
-func (p *barrierProbe) recordRoundTrip(duration time.Duration) {
+// recordRoundTrip takes the duration of an answered renewal.
+func (p *leaderProbe) recordRoundTrip(duration time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.roundTripDuration = duration
+	p.startTime, p.successTime, p.roundTripDuration = time.Time{}, time.Now(), duration
 }
 
 // isPending requires p.mutex.
-func (p *barrierProbe) isPending() bool {
-	return !p.startTime.IsZero() && (p.isRunning || time.Since(p.failureTime) < probeFailurePeriod)
+func (p *leaderProbe) isPending() bool {
+	return !p.startTime.IsZero() && (p.isRunning || time.Since(p.failureTime) < probeResultPeriod)
 }
 
-func (p *barrierProbe) isOverdue() bool {
+func (p *leaderProbe) isOverdue() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.isPending() && time.Since(p.startTime) >= min(max(2*p.roundTripDuration, minProbeTimeout), maxProbeTimeout)
+	return p.isPending() && time.Since(p.startTime) >= max(timeoutRoundTripCount*p.roundTripDuration, minProbeTimeout)
+}
+
+func (p *leaderProbe) hasRecentSuccess() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Since(p.successTime) < probeResultPeriod+2*p.roundTripDuration
+}
+
+// confirmLeader returns nil once this member, or a server that its Renewer reaches, has confirmed a read barrier.
+func (s *service) confirmLeader(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var probes []func(context.Context) error
+	if s.Proxy == nil && s.Backend.GetStatus().IsServing {
+		probes = append(probes, s.Backend.WaitForReadIndex)
+	}
+	if s.canRelayRenewals(ctx) {
+		probes = append(probes, s.Renewer.ProbeLeader)
+	}
+	results, err := make(chan error, len(probes)), errNotServing
+	for _, probe := range probes {
+		go func() { results <- probe(ctx) }()
+	}
+	for range probes {
+		if err = <-results; err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// canRelayRenewals is false for a call that another member has forwarded.
+func (s *service) canRelayRenewals(ctx context.Context) bool {
+	return s.Renewer != nil && (s.Proxy != nil || !rpcmeta.HasKey(ctx, rpcmeta.ForwardedKey))
+}
+
+// canRenewOnOtherServer exempts renewals from the need for a leader, which clientv3 states on every stream of them.
+func (s *service) canRenewOnOtherServer(ctx context.Context, method string) bool {
+	if method != pb.Lease_LeaseKeepAlive_FullMethodName || !s.canRelayRenewals(ctx) {
+		return false
+	}
+	s.leaderProbe.startProbe(s.confirmLeader)
+	return s.leaderProbe.hasRecentSuccess()
+}
+
+// shouldRefuseRenewals reports that a new stream would be redirected. gRPC repeats a refused call on its next endpoint
+// unless the client has already used the stream. After an error, clientv3 waits 500 ms and can select this server
+// again.
+func (s *service) shouldRefuseRenewals() bool {
+	if !s.leaderProbe.isOverdue() {
+		return false
+	}
+	s.leaderProbe.startProbe(s.confirmLeader)
+	return s.Proxy != nil || s.Backend.GetStatus().LeaderID != 0
 }

@@ -2,10 +2,9 @@ package api_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"log/slog"
+	"net"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,13 +14,13 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/relay"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/upstream"
@@ -33,22 +32,21 @@ type silentRenewer struct {
 	probeCount     atomic.Int64
 }
 
-func (*silentRenewer) RenewLease(status.Caller, *pb.LeaseKeepAliveRequest, func(*pb.LeaseKeepAliveResponse, error)) {
+func (*silentRenewer) RenewLease(context.Context, *pb.LeaseKeepAliveRequest, func(*pb.LeaseKeepAliveResponse, error)) {
 }
 
-func (*silentRenewer) ForwardHeartbeats(grpc.ServerStream) error { return status.ErrWriteNotSent }
-
-func (r *silentRenewer) IsDisconnected() bool { return r.isDisconnected }
-
-func (r *silentRenewer) ProbeLeader() bool {
+func (r *silentRenewer) ProbeLeader(context.Context) error {
 	r.probeCount.Add(1)
-	return !r.isDisconnected
+	if r.isDisconnected {
+		return status.ErrWriteNotSent
+	}
+	return nil
 }
 
 // startFollowerWithoutFallback returns a member that hears its leader, and can forward to no other member.
 func startFollowerWithoutFallback(t *testing.T) (*testServer, *silentRenewer) {
 	fallback := &silentRenewer{isDisconnected: true}
-	follower := startServerWithLease(t, api.Config{FallbackRenewer: fallback}, 2)
+	follower := startServerWithLease(t, api.Config{Renewer: fallback}, 2)
 	follower.backend.updateStatus(func(member *status.Status) { member.LeaderID = 1 })
 	return follower, fallback
 }
@@ -82,20 +80,18 @@ func TestSlowFollowerWithoutFallbackAnswersRenewal(t *testing.T) {
 	require.EqualValues(t, renewedTTLSeconds, response.TTL)
 }
 
-func TestProxyPassesOnRedirectOfItsMember(t *testing.T) {
+func TestProxyWhoseMemberHasNoLeaderEndsStreamWithUnansweredRenewal(t *testing.T) {
 	member := startServerWithLease(t, api.Config{}, 1)
-	link := startLinkToAny(t, member)
-	proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: link, Renewer: link.NewRenewer(), FallbackRenewer: &connectingRenewer{}})
+	proxy, _ := startRenewingProxy(t, member)
 	member.backend.dropsProposals.Store(true)
 	member.removeLeader()
 	requireRedirect(t, proxy)
-	require.EqualValues(t, 1, member.backend.queuedProposalCount.Load())
 }
 
 func TestMemberWithoutLeaderKeepsRenewalStreamWhileFallbackReachesOne(t *testing.T) {
 	healthy := startServerWithLease(t, api.Config{}, 1)
 	fallback, _ := startMemberRenewer(t, newUpstreamConfig(healthy))
-	leaderless := startServerWithLease(t, api.Config{FallbackRenewer: fallback}, 2)
+	leaderless := startServerWithLease(t, api.Config{Renewer: fallback}, 2)
 	leaderless.backend.dropsProposals.Store(true)
 	leaderless.removeLeader()
 	var stream pb.Lease_LeaseKeepAliveClient
@@ -117,7 +113,7 @@ func TestMemberWithoutLeaderKeepsRenewalStreamWhileFallbackReachesOne(t *testing
 
 func TestIdleRenewalStreamOutlastsWatchOfMemberWithoutLeader(t *testing.T) {
 	fallback := &silentRenewer{}
-	member := startServerWithLease(t, api.Config{FallbackRenewer: fallback, NoLeaderTimeout: time.Millisecond}, 1)
+	member := startServerWithLease(t, api.Config{Renewer: fallback, NoLeaderTimeout: time.Millisecond}, 1)
 	stream, err := pb.NewLeaseClient(member.connection).LeaseKeepAlive(clientv3.WithRequireLeader(member.ctx))
 	require.NoError(t, err)
 	requireRenewals(t, stream)
@@ -132,26 +128,28 @@ func TestIdleRenewalStreamOutlastsWatchOfMemberWithoutLeader(t *testing.T) {
 
 func TestFollowerEndsRenewalStreamIfItsFallbackCannotSendEither(t *testing.T) {
 	other := startServerWithLease(t, api.Config{}, 3)
-	fallback := upstream.NewMemberRenewer(newUpstreamConfig(other))
+	fallback := relay.NewMemberRenewer(newUpstreamConfig(other))
 	t.Cleanup(fallback.Close)
-	follower := startServerWithLease(t, api.Config{FallbackRenewer: fallback}, 2)
+	follower := startServerWithLease(t, api.Config{Renewer: fallback}, 2)
 	for _, server := range []*testServer{other, follower} {
 		server.backend.updateStatus(func(member *status.Status) { member.LeaderID = 1 })
 		server.backend.dropsProposals.Store(true)
 		server.backend.isLeaderUnreachable.Store(true)
 	}
-	// The fallback's session is established, and its server names a leader.
-	require.Never(t, fallback.ProbeLeader, time.Second, observationPeriod)
+	require.Error(t, fallback.ProbeLeader(follower.ctx), "its server only names a leader")
 	requireRedirect(t, follower)
 }
 
 // connectingRenewer has not yet found out whether it reaches a leader.
 type connectingRenewer struct{ silentRenewer }
 
-func (*connectingRenewer) ProbeLeader() bool { return false }
+func (*connectingRenewer) ProbeLeader(ctx context.Context) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
 
 func TestFollowerThatCannotSendDoesNotWaitForConnectTimeoutOfFallback(t *testing.T) {
-	follower := startServerWithLease(t, api.Config{FallbackRenewer: &connectingRenewer{}}, 2)
+	follower := startServerWithLease(t, api.Config{Renewer: &connectingRenewer{}}, 2)
 	follower.backend.updateStatus(func(member *status.Status) { member.LeaderID = 1 })
 	follower.backend.dropsProposals.Store(true)
 	follower.backend.isLeaderUnreachable.Store(true)
@@ -161,14 +159,16 @@ func TestFollowerThatCannotSendDoesNotWaitForConnectTimeoutOfFallback(t *testing
 // slowRenewer answers each renewal after a second.
 type slowRenewer struct{ silentRenewer }
 
-func (*slowRenewer) RenewLease(_ status.Caller, request *pb.LeaseKeepAliveRequest, callback func(*pb.LeaseKeepAliveResponse, error)) {
+func (*slowRenewer) RenewLease(
+	_ context.Context, request *pb.LeaseKeepAliveRequest, callback func(*pb.LeaseKeepAliveResponse, error),
+) {
 	time.AfterFunc(time.Second, func() {
 		callback(&pb.LeaseKeepAliveResponse{Header: &pb.ResponseHeader{}, ID: request.ID, TTL: renewedTTLSeconds}, nil)
 	})
 }
 
 func TestMemberWithoutLeaderWaitsForSlowFallback(t *testing.T) {
-	member := startServerWithLease(t, api.Config{FallbackRenewer: &slowRenewer{}}, 1)
+	member := startServerWithLease(t, api.Config{Renewer: &slowRenewer{}}, 1)
 	member.backend.dropsProposals.Store(true)
 	member.removeLeader()
 	stream := member.openRenewalStream(t)
@@ -210,10 +210,12 @@ func renewOnNewStream(server *testServer) error {
 // lateRenewer is a fallback on a slow link: it answers, but has not yet shown that it reaches a leader.
 type lateRenewer struct{ slowRenewer }
 
-func (*lateRenewer) ProbeLeader() bool { return false }
+func (*lateRenewer) ProbeLeader(ctx context.Context) error {
+	return new(connectingRenewer).ProbeLeader(ctx)
+}
 
 func TestMemberWithoutLeaderWaitsForFallbackThatIsStillConnecting(t *testing.T) {
-	member := startServerWithLease(t, api.Config{FallbackRenewer: &lateRenewer{}}, 1)
+	member := startServerWithLease(t, api.Config{Renewer: &lateRenewer{}}, 1)
 	member.backend.dropsProposals.Store(true)
 	member.removeLeader()
 	stream := member.openRenewalStream(t)
@@ -227,10 +229,10 @@ func TestMemberWithoutLeaderWaitsForFallbackThatIsStillConnecting(t *testing.T) 
 
 func startForwardingMember(t *testing.T) *testServer {
 	config := newUpstreamConfig(startServerWithLease(t, api.Config{}, 2))
-	standby, renewer := &upstream.PeerForwarder{Config: config}, upstream.NewMemberRenewer(config)
+	standby, renewer := &relay.PeerForwarder{Config: config}, relay.NewMemberRenewer(config)
 	t.Cleanup(standby.Close)
 	t.Cleanup(renewer.Close)
-	return startServerWithLease(t, api.Config{Forwarder: standby, FallbackRenewer: renewer}, 1)
+	return startServerWithLease(t, api.Config{Forwarder: standby, Renewer: renewer}, 1)
 }
 
 // startProxyBehindForwardingMember returns a proxy that has no leader, because injectFault has struck its only member.
@@ -266,7 +268,7 @@ func TestSecondProxyRenewsThroughMemberThatForwards(t *testing.T) {
 func TestNewProxyRenewsThroughMemberThatForwards(t *testing.T) {
 	member := startForwardingMember(t)
 	member.setServing(false)
-	link := upstream.NewFailoverClient(newUpstreamConfig(member))
+	link := relay.NewForwarder(newUpstreamConfig(member))
 	go func() { _ = link.Run(t.Context()) }()
 	require.Eventually(t, func() bool { return link.GetConnectError() != nil || link.GetStatus().IsServing }, testTimeout, time.Millisecond)
 	if !link.GetStatus().IsServing {
@@ -275,14 +277,14 @@ func TestNewProxyRenewsThroughMemberThatForwards(t *testing.T) {
 }
 
 func TestFollowerOnSlowLinkStopsRedirectingRenewals(t *testing.T) {
-	follower := startServerWithLease(t, api.Config{FallbackRenewer: &connectingRenewer{}}, 2)
+	follower := startServerWithLease(t, api.Config{Renewer: &connectingRenewer{}}, 2)
 	follower.backend.updateStatus(func(member *status.Status) { member.LeaderID = 1 })
 	follower.backend.hasSlowLink.Store(true)
 	require.Eventually(t, func() bool { return renewOnNewStream(follower) == nil }, testTimeout, observationPeriod)
 }
 
 func TestFollowerAnswersFirstRenewalAfterRiseInLatency(t *testing.T) {
-	follower := startServerWithLease(t, api.Config{FallbackRenewer: &connectingRenewer{}}, 2)
+	follower := startServerWithLease(t, api.Config{Renewer: &connectingRenewer{}}, 2)
 	follower.backend.updateStatus(func(member *status.Status) { member.LeaderID = 1 })
 	follower.backend.hasSlowLink.Store(true)
 	if err := renewOnNewStream(follower); err != nil {
@@ -291,25 +293,30 @@ func TestFollowerAnswersFirstRenewalAfterRiseInLatency(t *testing.T) {
 	}
 }
 
-func TestProxyWaitsForSlowFallbackAfterRedirectOfItsMember(t *testing.T) {
-	member := startServerWithLease(t, api.Config{}, 1)
-	link := startLinkToAny(t, member)
-	proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: link, Renewer: link.NewRenewer(), FallbackRenewer: &slowRenewer{}})
-	member.backend.dropsProposals.Store(true)
-	member.removeLeader()
+func TestProxyWithoutLeaderWaitsForSlowRenewal(t *testing.T) {
+	proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Renewer: &slowRenewer{}})
+	stream := proxy.openRenewalStream(t)
+	proxy.removeLeader()
+	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: renewedLeaseID}))
+	_, err := stream.Recv()
+	require.NoError(t, err)
+}
+
+func TestProxyThatCanOpenNoSecondConnectionRenewsForAnotherProxy(t *testing.T) {
+	var hasDialed atomic.Bool
+	link, _ := startLink(t, upstream.Config{Dial: func(ctx context.Context, endpoint url.URL) (net.Conn, error) {
+		if hasDialed.Swap(true) {
+			<-ctx.Done()
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", endpoint.Host)
+	}}, startServerWithLease(t, api.Config{}, 1).getAddress())
+	proxy := startProxyOnLink(t, link)
+	proxy.ctx = metadata.AppendToOutgoingContext(proxy.ctx, rpcmeta.RenewalPathKey, "downstream")
 	require.NoError(t, renewOnNewStream(proxy))
 }
 
-func TestProxySendsRepeatedRenewalOnItsLinkIfItsFallbackCannotConnect(t *testing.T) {
-	link := startLinkToAny(t, startServerWithLease(t, api.Config{}, 1))
-	fallback := &silentRenewer{isDisconnected: true}
-	proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: link, Renewer: link.NewRenewer(), FallbackRenewer: fallback})
-	proxy.ctx = metadata.AppendToOutgoingContext(proxy.ctx, rpcmeta.RepeatedRenewalKey, "true")
-	require.Eventually(t, func() bool { return renewOnNewStream(proxy) == nil }, testTimeout, observationPeriod)
-}
-
 func TestNoRenewalIsAppliedAfterItsResponse(t *testing.T) {
-	member := startServerWithLease(t, api.Config{FallbackRenewer: &slowRenewer{}}, 1)
+	member := startServerWithLease(t, api.Config{Renewer: &slowRenewer{}}, 1)
 	release := make(chan struct{})
 	member.backend.catchUp.Store(new(func() { <-release }))
 	isApplied := make(chan struct{})
@@ -337,32 +344,34 @@ func TestChainOfProxiesAddsOneCopyOfSlowRenewalPerHop(t *testing.T) {
 	require.Never(t, func() bool { return member.backend.queuedProposalCount.Load() >= 1<<proxyCount }, 3*time.Second, observationPeriod)
 }
 
-func TestFallbackLeavesSessionWhoseMemberLosesItsLeader(t *testing.T) {
-	member := startForwardingMember(t)
-	config := newUpstreamConfig(member)
-	var hasLeft atomic.Bool
-	config.Logger = slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
-		hasLeft.CompareAndSwap(false, attribute.String() == "cause=it has lost its leader")
-		return attribute
-	}}))
-	fallback := upstream.NewFailoverClient(config).NewFallbackRenewer()
-	t.Cleanup(fallback.Close)
-	require.Eventually(t, fallback.ProbeLeader, testTimeout, time.Millisecond)
-	member.removeLeader()
-	require.Eventually(t, func() bool { return fallback.ProbeLeader() && hasLeft.Load() }, testTimeout, time.Millisecond)
+func TestChainDoesNotRepeatRenewalOfAnotherRelay(t *testing.T) {
+	member := startServerWithLease(t, api.Config{}, 1)
+	first, _ := startRenewingProxy(t, member)
+	second, _ := startRenewingProxy(t, first)
+	member.backend.isDiskFull.Store(true)
+	second.ctx = metadata.AppendToOutgoingContext(second.ctx, rpcmeta.RenewalPathKey, "downstream")
+	require.ErrorIs(t, renewOnNewStream(second), status.ErrWriteNotSent)
+	require.EqualValues(t, 1, member.backend.queuedProposalCount.Load())
 }
 
-func TestFallbackDoesNotRepeatRenewalThatItsOnlyServerRedirects(t *testing.T) {
-	member := startServerWithLease(t, api.Config{}, 1)
-	fallback := startLinkToAny(t, member).NewFallbackRenewer()
-	t.Cleanup(fallback.Close)
-	member.backend.dropsProposals.Store(true)
-	member.removeLeader()
-	require.Eventually(t, func() bool {
-		proposalCount, result := member.backend.queuedProposalCount.Load(), make(chan error, 1)
-		fallback.RenewLease(member.ctx, &pb.LeaseKeepAliveRequest{ID: renewedLeaseID}, func(_ *pb.LeaseKeepAliveResponse, err error) { result <- err })
-		return errors.Is(<-result, status.ErrRenewalWithoutLeader) && member.backend.queuedProposalCount.Load() == proposalCount+1
-	}, testTimeout, time.Millisecond)
+func TestRenewalEndsInCycleOfProxies(t *testing.T) {
+	var proxy *testServer
+	config := newUpstreamConfig()
+	config.ListEndpoints = func() []url.URL { return newUpstreamConfig(proxy).ListEndpoints() }
+	proxy = startProxyOnLink(t, relay.NewForwarder(config))
+	proxy.ctx = metadata.AppendToOutgoingContext(proxy.ctx, rpcmeta.RenewalPathKey, "downstream")
+	require.ErrorIs(t, renewOnNewStream(proxy), status.ErrWriteNotSent)
+}
+
+func TestRenewerIgnoresAnswerOfAnotherCluster(t *testing.T) {
+	member, foreign := startServerWithLease(t, api.Config{}, 1), startServerWithLease(t, api.Config{}, 2)
+	foreign.backend.updateStatus(func(current *status.Status) { current.ClusterID++ })
+	config := newUpstreamConfig(member, foreign)
+	config.ClusterID = member.backend.GetStatus().ClusterID
+	for range 8 { // The order of the endpoints is random.
+		_, memberID := startMemberRenewer(t, config)
+		require.EqualValues(t, 1, memberID)
+	}
 }
 
 func TestClientLeavesFollowerThatCannotSend(t *testing.T) {
@@ -375,25 +384,14 @@ func TestClientLeavesFollowerThatCannotSend(t *testing.T) {
 	}
 }
 
-func TestRenewerTakesResetOfItsStreamForRedirect(t *testing.T) {
-	upstreamProxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Renewer: disconnectedRenewer{}, FallbackRenewer: disconnectedRenewer{}})
-	result := make(chan error, 1)
-	startLinkToAny(t, upstreamProxy).NewRenewer().RenewLease(upstreamProxy.ctx, &pb.LeaseKeepAliveRequest{ID: renewedLeaseID},
-		func(_ *pb.LeaseKeepAliveResponse, err error) { result <- err })
-	require.ErrorIs(t, <-result, status.ErrRenewalWithoutLeader)
+func TestProxyRedirectsRenewalThatItsUpstreamProxyRefuses(t *testing.T) {
+	proxy, _ := startRenewingProxy(t, startDisconnectedProxy(t))
+	require.Equal(t, codes.Unavailable, grpcstatus.Code(renewOnNewStream(proxy)))
 }
 
 func TestFallbackRenewsWhileProposalBlocks(t *testing.T) {
-	member := startServerWithLease(t, api.Config{FallbackRenewer: &slowRenewer{}}, 1)
+	member := startServerWithLease(t, api.Config{Renewer: &slowRenewer{}}, 1)
 	member.backend.appliesInline.Store(true)
 	suspendCommits(t, member)
 	require.NoError(t, renewOnNewStream(member))
-}
-
-func TestRepeatedRenewalDoesNotWaitForConnectingFallback(t *testing.T) {
-	t.Skip("expected failure: a repeated renewal waits for the proxy's second connection, although the first one works")
-	link := startLinkToAny(t, startServerWithLease(t, api.Config{}, 1))
-	proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: link, Renewer: link.NewRenewer(), FallbackRenewer: &silentRenewer{}})
-	proxy.ctx = metadata.AppendToOutgoingContext(proxy.ctx, rpcmeta.RepeatedRenewalKey, "true")
-	require.NoError(t, renewOnNewStream(proxy))
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/relay"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
@@ -34,8 +35,8 @@ func newUpstreamConfig(servers ...*testServer) upstream.Config {
 }
 
 // startLinkToAny returns a link that has a session with one of servers.
-func startLinkToAny(t *testing.T, servers ...*testServer) *upstream.FailoverClient {
-	link := upstream.NewFailoverClient(newUpstreamConfig(servers...))
+func startLinkToAny(t *testing.T, servers ...*testServer) *relay.Forwarder {
+	link := relay.NewForwarder(newUpstreamConfig(servers...))
 	go func() { _ = link.Run(t.Context()) }()
 	_, err := link.WaitForSession(servers[0].ctx)
 	require.NoError(t, err)
@@ -89,10 +90,10 @@ func TestAnotherMemberRenewsWhatThisOneCannot(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := newUpstreamConfig(startServerWithLease(t, api.Config{}, 2))
-			standby, renewer := &upstream.PeerForwarder{Config: config}, upstream.NewMemberRenewer(config)
+			standby, renewer := &relay.PeerForwarder{Config: config}, relay.NewMemberRenewer(config)
 			t.Cleanup(standby.Close)
 			t.Cleanup(renewer.Close)
-			faulty := startServerWithLease(t, api.Config{Forwarder: standby, FallbackRenewer: renewer}, 1)
+			faulty := startServerWithLease(t, api.Config{Forwarder: standby, Renewer: renewer}, 1)
 			earlier := faulty.openRenewalStream(t)
 			requireRenewals(t, earlier)
 			injectFault(t, faulty)
@@ -123,18 +124,18 @@ func TestMemberWithoutLeaderEndsStreamWithUnansweredRenewal(t *testing.T) {
 	require.ErrorContains(t, err, "reaches no leader")
 }
 
-func startRenewingProxy(t *testing.T, members ...*testServer) (*testServer, *upstream.FailoverClient) {
+func startRenewingProxy(t *testing.T, members ...*testServer) (*testServer, *relay.Forwarder) {
 	link := startLinkToAny(t, members...)
 	return startProxyOnLink(t, link), link
 }
 
-func startProxyOnLink(t *testing.T, link *upstream.FailoverClient) *testServer {
-	fallback := link.NewFallbackRenewer()
-	t.Cleanup(fallback.Close)
-	return startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: link, Renewer: link.NewRenewer(), FallbackRenewer: fallback})
+func startProxyOnLink(t *testing.T, link *relay.Forwarder) *testServer {
+	renewer := link.NewRenewer()
+	t.Cleanup(renewer.Close)
+	return startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: link, Renewer: renewer})
 }
 
-func TestRenewalsOfAllClientsOfProxyShareOneUpstreamStream(t *testing.T) {
+func TestRenewalsOfAllClientsOfProxyLeaveUpstreamStreamsForOtherCalls(t *testing.T) {
 	const maxCallCount = 4
 	config := api.Config{Tuning: api.Tuning{ConnectionOptions: grpcserver.ConnectionOptions{MaxCallCount: maxCallCount}}}
 	proxy, _ := startRenewingProxy(t, startServerWithLease(t, config, 1))
@@ -180,20 +181,16 @@ func (c mutedConnection) Read(buffer []byte) (int, error) {
 	}
 }
 
-// disconnectedRenewer reaches no server.
-type disconnectedRenewer struct{ api.Renewer }
-
-func (disconnectedRenewer) IsDisconnected() bool { return true }
-
-func (disconnectedRenewer) ProbeLeader() bool { return false }
-
-func (disconnectedRenewer) RenewLease(_ status.Caller, _ *pb.LeaseKeepAliveRequest, callback func(*pb.LeaseKeepAliveResponse, error)) {
-	callback(nil, status.ErrWriteNotSent)
+// startDisconnectedProxy returns a proxy that has found out that it reaches no leader.
+func startDisconnectedProxy(t *testing.T) *testServer {
+	proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Renewer: &connectingRenewer{}})
+	requireRedirect(t, proxy)
+	return proxy
 }
 
 func TestRenewalStreamSkipsDisconnectedProxyInSameAttempt(t *testing.T) {
 	member := startServerWithLease(t, api.Config{}, 1)
-	proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Renewer: disconnectedRenewer{}, FallbackRenewer: disconnectedRenewer{}})
+	proxy := startDisconnectedProxy(t)
 	client, err := clientv3.New(clientv3.Config{Endpoints: []string{member.getAddress(), proxy.getAddress()}, Logger: zap.NewNop()})
 	require.NoError(t, err)
 	defer client.Close()
@@ -229,7 +226,7 @@ func TestProxyThatReachesNoLeaderEndsStreamWithUnansweredRenewal(t *testing.T) {
 }
 
 // startRenewal returns a channel with the member ID of each result of a renewal of renewedLeaseID, or 0 for an error.
-func startRenewal(t *testing.T, renewer *upstream.Renewer) <-chan uint64 {
+func startRenewal(t *testing.T, renewer *relay.Renewer) <-chan uint64 {
 	memberIDs := make(chan uint64, 8)
 	renewer.RenewLease(t.Context(), &pb.LeaseKeepAliveRequest{ID: renewedLeaseID}, func(response *pb.LeaseKeepAliveResponse, _ error) {
 		memberIDs <- response.GetHeader().GetMemberId()
@@ -243,8 +240,8 @@ func receiveMemberID(t *testing.T, memberIDs <-chan uint64) uint64 {
 }
 
 // startMemberRenewer returns a Renewer that has a session with the member memberID.
-func startMemberRenewer(t *testing.T, config upstream.Config) (renewer *upstream.Renewer, memberID uint64) {
-	renewer = upstream.NewMemberRenewer(config)
+func startMemberRenewer(t *testing.T, config upstream.Config) (renewer *relay.Renewer, memberID uint64) {
+	renewer = relay.NewMemberRenewer(config)
 	t.Cleanup(renewer.Close)
 	// A new link refuses calls if a loaded machine delays its first session.
 	require.Eventually(t, func() bool {
@@ -272,20 +269,15 @@ func TestFallbackLeavesMembersThatDoNotAnswerRenewals(t *testing.T) {
 
 func TestRenewalThatTwoStreamsAnswerHasOneResult(t *testing.T) {
 	member := startServerWithLease(t, api.Config{}, 1)
-	var dialCount atomic.Int64
-	config := newUpstreamConfig(member)
-	config.Dial = func(ctx context.Context, endpoint url.URL) (net.Conn, error) {
-		dialCount.Add(1)
-		return new(net.Dialer).DialContext(ctx, "tcp", endpoint.Host)
-	}
-	renewer, _ := startMemberRenewer(t, config)
+	renewer, _ := startMemberRenewer(t, newUpstreamConfig(member))
 	member.backend.commitMutex.Lock()
 	resumeCommits := sync.OnceFunc(member.backend.commitMutex.Unlock)
 	t.Cleanup(resumeCommits)
-	initialDialCount := dialCount.Load()
+	initialCount := member.backend.queuedProposalCount.Load()
 	results := startRenewal(t, renewer)
-	// By the second change of the session, two streams have carried the renewal.
-	require.Eventually(t, func() bool { return dialCount.Load() >= initialDialCount+2 }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool {
+		return member.backend.queuedProposalCount.Load() >= initialCount+2
+	}, testTimeout, time.Millisecond)
 	resumeCommits()
 	require.EqualValues(t, 1, receiveMemberID(t, results))
 	require.EqualValues(t, 1, receiveMemberID(t, startRenewal(t, renewer)))
@@ -318,7 +310,6 @@ func TestProxyWhoseRequestsAreLostEndsStreamWithUnansweredRenewal(t *testing.T) 
 }
 
 func TestChainOfProxiesAddsOneCopyOfFailedRenewalPerHop(t *testing.T) {
-	t.Skip("expected failure: each proxy repeats a failed renewal on its other connection, whatever the next proxy has tried")
 	const proxyCount = 3
 	member := startServerWithLease(t, api.Config{}, 1)
 	last := member

@@ -25,6 +25,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/relay/reads"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -36,7 +37,6 @@ const (
 	DefaultProgressNotifyInterval = 10 * time.Minute
 	DefaultBcryptCost             = 10
 	DefaultTokenTTL               = 5 * time.Minute
-	defaultRequestTimeout         = 7 * time.Second
 	defaultNoLeaderTimeout        = 3 * time.Second
 )
 
@@ -73,15 +73,15 @@ type Config struct {
 	Proxy   Proxy
 	// Etcd receives a member's calls during a migration.
 	Etcd EtcdForwarder
-	// IsReopened reports that an earlier server of this process may have returned revisions of etcd.
-	IsReopened bool
+	// ReturnedRevisions keeps the reads of this server in order with those of earlier servers of the process.
+	ReturnedRevisions *reads.HighWaterMark
 	// Forwarder is required with Proxy. A member uses it, if it is set, for the calls that it cannot serve.
 	Forwarder Forwarder
-	// Renewer is required with Proxy. FallbackRenewer, if set, also gets each renewal that has failed or is late.
-	Renewer, FallbackRenewer Renewer
-	MaxRequestBytes          int
-	MaxTxnOps                int
-	ProgressNotifyInterval   time.Duration
+	// Renewer is required with Proxy. A member passes it, if it is set, each renewal that has failed or is late.
+	Renewer                Renewer
+	MaxRequestBytes        int
+	MaxTxnOps              int
+	ProgressNotifyInterval time.Duration
 	// Memory bounds the requests and responses in memory.
 	Memory membudget.Budget
 	// FetchPeerAccess returns the newest users and roles that a reachable member has applied. It is nil on a proxy.
@@ -109,9 +109,10 @@ func (c Config) applyDefaults() Config {
 	c.ProgressNotifyInterval = max(cmp.Or(c.ProgressNotifyInterval, DefaultProgressNotifyInterval), minProgressNotifyInterval)
 	c.BcryptCost, c.TokenTTL = cmp.Or(c.BcryptCost, DefaultBcryptCost), cmp.Or(c.TokenTTL, DefaultTokenTTL)
 	c.StallTimeout = cmp.Or(c.StallTimeout, defaultStallTimeout)
-	c.RequestTimeout = cmp.Or(c.RequestTimeout, defaultRequestTimeout)
+	c.RequestTimeout = cmp.Or(c.RequestTimeout, status.RequestTimeout)
 	c.NoLeaderTimeout = cmp.Or(c.NoLeaderTimeout, defaultNoLeaderTimeout)
 	c.BackupSendTimeout = cmp.Or(c.BackupSendTimeout, defaultBackupSendTimeout)
+	c.ReturnedRevisions = cmp.Or(c.ReturnedRevisions, new(reads.HighWaterMark))
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.Registry = cmp.Or(c.Registry, prometheus.NewRegistry())
 	c.Admission = cmp.Or(c.Admission, admission.NewController(admission.Config{}))

@@ -17,6 +17,7 @@ import (
 // service holds what the handlers of all services share.
 type service struct {
 	Config
+	router       router
 	limiter      *limit.Limiter
 	gatewayCalls gateway.Calls
 	// readAheadSlots bound the chunks that all range streams have read ahead.
@@ -28,13 +29,9 @@ type service struct {
 	readNotices     readNotices
 	// forwardedStreamCount covers the open-ended streams that a member forwards.
 	forwardedStreamCount atomic.Int64
-	// forwardedRevision is the highest revision that a forwarded read or write, or a read from a proxy's store, has returned.
-	forwardedRevision atomic.Int64
-	// hasEtcdRevision is set once a linearizable read of etcd has raised forwardedRevision for Config.IsReopened.
-	hasEtcdRevision atomic.Bool
 	// unansweredRenewalCount covers all LeaseKeepAlive streams.
 	unansweredRenewalCount atomic.Int64
-	leaderProbe            barrierProbe
+	leaderProbe            leaderProbe
 	// excessWatchCount counts the attempts to watch beyond unconditionalStreamCount.
 	excessWatchCount atomic.Int64
 	etcdRevisions    etcdRevisions
@@ -42,12 +39,14 @@ type service struct {
 }
 
 func newService(config Config) *service {
-	return &service{
+	s := &service{
 		Config: config, limiter: limit.NewLimiter(config.buildLimitConfig()),
 		expensiveWrites: limit.NewCostLimiter(config.buildLimitConfig()), mergedRequests: admission.NewFairSemaphore(1),
 		readAheadSlots: newReadAheadSlots(config.Memory),
 		txnSlots:       newTxnSlots(config.Memory), tokens: tokenCache{ttl: config.TokenTTL},
 	}
+	s.router = newRouter(s)
+	return s
 }
 
 // runWithTimeout calls a Backend method that administers members, and reports RequestTimeout as etcd does.
@@ -63,7 +62,7 @@ func (s *service) runWithTimeout(ctx context.Context, call func(context.Context)
 
 // prepareRead returns once the local store may answer a read.
 func (s *service) prepareRead(ctx context.Context, isSerializable bool) error {
-	if isSerializable && int64(s.Backend.GetStore().GetRevision()) >= s.forwardedRevision.Load() {
+	if isSerializable && int64(s.Backend.GetStore().GetRevision()) >= s.ReturnedRevisions.GetRevision() {
 		return nil
 	}
 	return s.Backend.WaitForReadIndex(ctx)

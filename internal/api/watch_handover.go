@@ -33,7 +33,7 @@ func (h *watchHandover) Context() context.Context {
 	return context.WithValue(h.ServerStream.Context(), handoverKey{}, h)
 }
 
-// GetHandoverChannel tells upstream.PeerForwarder when to request the last responses of a forwarded stream.
+// GetHandoverChannel tells relay.PeerForwarder when to request the last responses of a forwarded stream.
 func (h *watchHandover) GetHandoverChannel() <-chan struct{} { return h.requested }
 
 // registerHandover returns the handover of a call of Watch or WatchBatches. The handler must close completed.

@@ -18,7 +18,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/api"
-	"github.com/voskar-cloud/revstore/internal/upstream"
+	"github.com/voskar-cloud/revstore/internal/relay"
 )
 
 func TestForwardedWatchPassesLargeResponseOnInParts(t *testing.T) {
@@ -30,7 +30,10 @@ func TestForwardedWatchPassesLargeResponseOnInParts(t *testing.T) {
 		},
 		"etcd": func(t *testing.T, address string) *testServer {
 			// Nothing listens on the first endpoint.
-			etcd := &upstream.Etcd{GetEndpoints: func() []byte { return []byte("http://127.0.0.1:0,http://" + address) }, GetTLSConfig: func() *tls.Config { return nil }}
+			etcd := &relay.Etcd{
+				GetEndpoints: func() []byte { return []byte("http://127.0.0.1:0,http://" + address) },
+				GetTLSConfig: func() *tls.Config { return nil },
+			}
 			t.Cleanup(etcd.Close)
 			target := startTestServer(t, api.Config{Etcd: etcd})
 			target.startMigration(t)
@@ -89,7 +92,9 @@ func TestForwardedWatchAvoidsSilentEtcdMembers(t *testing.T) {
 		defer listener.Close()
 		endpoints += ",http://" + listener.Addr().String()
 	}
-	etcd := &upstream.Etcd{GetEndpoints: func() []byte { return []byte(endpoints) }, GetTLSConfig: func() *tls.Config { return nil }}
+	etcd := &relay.Etcd{
+		GetEndpoints: func() []byte { return []byte(endpoints) }, GetTLSConfig: func() *tls.Config { return nil },
+	}
 	t.Cleanup(etcd.Close)
 	target := startTestServer(t, api.Config{Etcd: etcd})
 	target.startMigration(t)
@@ -105,23 +110,23 @@ func TestForwardedWatchAvoidsSilentEtcdMembers(t *testing.T) {
 }
 
 func TestForwardedIdleWatcherReceivesProgressBeforeItsStreamEnds(t *testing.T) {
-	for name, endStream := range map[string]func(forwarding, serving *testServer, standby *upstream.PeerForwarder){
+	for name, endStream := range map[string]func(forwarding, serving *testServer, standby *relay.PeerForwarder){
 		"forwarder has caught up": func(
-			forwarding, _ *testServer, _ *upstream.PeerForwarder,
+			forwarding, _ *testServer, _ *relay.PeerForwarder,
 		) {
 			forwarding.setServing(true)
 		},
 		"forwarder stops": func(
-			forwarding, _ *testServer, _ *upstream.PeerForwarder,
+			forwarding, _ *testServer, _ *relay.PeerForwarder,
 		) {
 			forwarding.Shutdown(forwarding.ctx)
 		},
 		"server stops": func(
-			_, serving *testServer, _ *upstream.PeerForwarder,
+			_, serving *testServer, _ *relay.PeerForwarder,
 		) {
 			serving.Shutdown(serving.ctx)
 		},
-		"session ends": func(_, _ *testServer, standby *upstream.PeerForwarder) { standby.Close() },
+		"session ends": func(_, _ *testServer, standby *relay.PeerForwarder) { standby.Close() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			serving := startTestServer(t, api.Config{})

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
+	"github.com/voskar-cloud/revstore/internal/relay"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
@@ -31,7 +32,7 @@ func (m *Migrator) runSession(ctx context.Context, run func(*session) error) err
 			name, tlsConfig, login, members = "new cluster ", m.StoreTLS, m.StoreLogin, &s.storeMembers
 		}
 		tokens := &upstream.TokenSource{Login: login}
-		client, err := upstream.DialEtcd([]string{endpoint}, tlsConfig, tokens.BuildDialOptions()...)
+		client, err := relay.DialEtcd([]string{endpoint}, tlsConfig, tokens.BuildDialOptions()...)
 		if err != nil {
 			return err
 		}

@@ -10,21 +10,16 @@ import (
 	"slices"
 	"strings"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc/mem"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
-	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/relay"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
 // forwardingPrefix precedes HTTP/2 on a peer listener, which serves no ordinary client. Its digit is the wire version.
 const forwardingPrefix = "RF1"
 
-// newStandby forwards to the peer URLs of the other members, because a member has no client certificate.
-func (n *node) newStandby(current *instance, identity *bootstrap.Identity) *upstream.PeerForwarder {
+// newPeerForwarder forwards to the peer URLs of the other members, because a member has no client certificate.
+func (n *node) newPeerForwarder(current *instance, identity *bootstrap.Identity) *relay.PeerForwarder {
 	listEndpoints := func() []url.URL {
 		var peerURLs []string
 		for _, member := range current.ListMembers() {
@@ -38,51 +33,10 @@ func (n *node) newStandby(current *instance, identity *bootstrap.Identity) *upst
 		_ = endpoints.Set(strings.Join(peerURLs, ",")) // They were validated when their members were added.
 		return endpoints
 	}
-	return &upstream.PeerForwarder{Config: upstream.Config{
+	return &relay.PeerForwarder{Config: upstream.Config{
 		ListEndpoints: listEndpoints, Dial: n.dialForwardingConnection, ClusterID: identity.Cluster.ID,
 		Logger: n.logger.With(slog.String("purpose", "forwarding calls")),
 	}}
-}
-
-// wrapForwarder returns the forwarder of a new instance. Only the first instance knows every revision that this process
-// has returned, so a later one cannot tell whether a forwarded serializable read has gone backwards.
-func (n *node) wrapForwarder(forwarder api.Forwarder) api.Forwarder {
-	if n.hasOpenedInstance {
-		return linearizableReadForwarder{forwarder}
-	}
-	n.hasOpenedInstance = true
-	return forwarder
-}
-
-// linearizableReadForwarder forwards serializable reads as linearizable reads.
-type linearizableReadForwarder struct{ api.Forwarder }
-
-func (f linearizableReadForwarder) ForwardUnary(
-	ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int,
-) (mem.BufferSlice, error) {
-	if findFirstRange(request).GetSerializable() {
-		request = proto.Clone(request.(proto.Message))
-		findFirstRange(request).Serializable = false
-	}
-	return f.Forwarder.ForwardUnary(ctx, method, request, isIdempotent, maxResponseBytes)
-}
-
-func (f linearizableReadForwarder) ForwardRangeStream(
-	request *pb.RangeRequest, order status.ReadOrder, client pb.KV_RangeStreamServer,
-) error {
-	request = proto.CloneOf(request)
-	request.Serializable = false
-	return f.Forwarder.ForwardRangeStream(request, order, client)
-}
-
-// findFirstRange returns request if it is a range, its first operation if that is one, or nil. A transaction is
-// serializable only if all its operations are.
-func findFirstRange(request any) *pb.RangeRequest {
-	if txn, isTxn := request.(*pb.TxnRequest); isTxn && len(txn.Success)+len(txn.Failure) > 0 {
-		return slices.Concat(txn.Success, txn.Failure)[0].GetRequestRange()
-	}
-	rangeRequest, _ := request.(*pb.RangeRequest)
-	return rangeRequest
 }
 
 func (n *node) dialForwardingConnection(ctx context.Context, peerURL url.URL) (net.Conn, error) {

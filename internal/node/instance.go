@@ -23,11 +23,11 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/relay"
 	"github.com/voskar-cloud/revstore/internal/replica"
 	"github.com/voskar-cloud/revstore/internal/snapshot"
 	"github.com/voskar-cloud/revstore/internal/storage/segment"
 	"github.com/voskar-cloud/revstore/internal/transport"
-	"github.com/voskar-cloud/revstore/internal/upstream"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 	"github.com/voskar-cloud/revstore/internal/wal"
 )
@@ -45,9 +45,9 @@ const (
 type instance struct {
 	*replica.Replica
 	transport *transport.Transport
-	etcd      *upstream.Etcd
-	standby   *upstream.PeerForwarder
-	renewer   *upstream.Renewer
+	etcd      *relay.Etcd
+	peers     *relay.PeerForwarder
+	renewer   *relay.Renewer
 	snapshots *snapshot.Handler
 	server    *api.Server
 	peerMux   *http.ServeMux
@@ -76,6 +76,7 @@ func (n *node) runInstance(ctx context.Context) error {
 	conflict, err := n.serveInstance(ctx, current, n.getClientDelay(current, identity))
 	// Until a restarted member has served, its log can hold acknowledged writes that its store lacks.
 	isEmpty := current.hasInitialRevision() && (identity.IsFounder || current.IsMemberIDConfirmed())
+	n.returnedRevisions.RecordRevision(int64(current.GetStore().GetRevision()))
 	err = errors.Join(err, current.close())
 	shouldReopen, stopErr := n.agent.RecordStop(ctx, errors.Is(err, replica.ErrRemoved))
 	switch {
@@ -171,17 +172,20 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 	current.peerMux.Handle(transport.Path, current.transport)
 	current.peerMux.Handle(snapshot.Path, current.snapshots)
 	current.peerMux.HandleFunc("GET "+formatAccessPath(identity.Cluster.ID), current.serveAccess)
-	current.etcd = &upstream.Etcd{GetEndpoints: func() []byte { return current.GetStore().GetMigration().Endpoints }, GetTLSConfig: n.etcdTLS.getConfig}
+	current.etcd = &relay.Etcd{
+		GetEndpoints: func() []byte { return current.GetStore().GetMigration().Endpoints },
+		GetTLSConfig: n.etcdTLS.getConfig,
+	}
 	current.etcd.Tokens.Login, current.etcd.Tokens.MaxAge = n.etcdLogin, etcdTokenMaxAge
-	current.standby = n.newStandby(current, identity)
-	current.renewer = upstream.NewMemberRenewer(current.standby.Config)
-	isReopened := n.hasOpenedInstance
+	current.peers = n.newPeerForwarder(current, identity)
+	current.renewer = relay.NewMemberRenewer(current.peers.Config)
 	current.server = n.newAPIServer(api.Config{
-		IsReopened: isReopened, Backend: current.Replica, Member: current.Replica, Admission: current.GetAdmission(), Registry: registry,
-		Forwarder: n.wrapForwarder(current.standby), Etcd: current.etcd, FallbackRenewer: current.renewer,
-		GetShedEpoch: n.config.selectShedEpoch(current.Replica),
+		Backend: current.Replica, Member: current.Replica, Admission: current.GetAdmission(), Registry: registry,
+		Forwarder: current.peers, Etcd: current.etcd, Renewer: current.renewer,
+		ReturnedRevisions: &n.returnedRevisions,
+		GetShedEpoch:      n.config.selectShedEpoch(current.Replica),
 		FetchPeerAccess: func(ctx context.Context) *auth.State {
-			return n.fetchNewestAccess(ctx, current.standby.Config.ListEndpoints(), identity.Cluster.ID)
+			return n.fetchNewestAccess(ctx, current.peers.Config.ListEndpoints(), identity.Cluster.ID)
 		},
 	})
 	return current, nil
@@ -294,7 +298,7 @@ func (i *instance) choosePeerURL(memberID uint64) string {
 }
 
 func (i *instance) close() error {
-	i.standby.Close()
+	i.peers.Close()
 	i.renewer.Close()
 	i.transport.Close()
 	i.snapshots.Close()

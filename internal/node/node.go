@@ -18,6 +18,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
+	"github.com/voskar-cloud/revstore/internal/relay/reads"
 	"github.com/voskar-cloud/revstore/internal/replica"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 	"github.com/voskar-cloud/revstore/internal/vfs"
@@ -41,8 +42,8 @@ type node struct {
 	directory   *bootstrap.Directory
 	agent       *bootstrap.Agent
 	connections connectionLimits
-	// hasOpenedInstance is used only by runInstances.
-	hasOpenedInstance bool
+	// returnedRevisions keeps the reads of all instances in order.
+	returnedRevisions reads.HighWaterMark
 	// These are the instances that serve peers and clients. Both are nil while the member has no open replica.
 	peerInstance, clientInstance atomic.Pointer[instance]
 }

@@ -86,11 +86,11 @@ func (n *node) runProxyInstance(ctx context.Context, config ProxyConfig, upstrea
 	if err != nil {
 		return err
 	}
-	fallbackRenewer := backend.NewFallbackRenewer()
-	defer fallbackRenewer.Close()
+	renewer := backend.NewRenewer()
+	defer renewer.Close()
 	current := &instance{grpcQueue: newConnectionQueue(), server: n.newAPIServer(api.Config{
 		Backend: backend, Proxy: backend, Forwarder: backend, Admission: controller, Registry: registry,
-		Renewer: backend.NewRenewer(), FallbackRenewer: fallbackRenewer,
+		Renewer: renewer,
 	})}
 
 	// The backend outlives ctx, because requests in flight need it.

@@ -1,4 +1,4 @@
-// Package proxy joins an upstream.FailoverClient and a mirror.Cache into the backend of a server that is no member.
+// Package proxy joins a relay.Forwarder and a mirror.Cache into the backend of a server that is no member.
 //
 // A proxy has no durable state and acknowledges nothing itself, so it can be killed or wiped at any time. It answers a
 // linearizable read only after a barrier that a member has confirmed with a majority.
@@ -17,20 +17,18 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mirror"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/relay"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
+	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
-const (
-	// barrierTimeout is etcd's request timeout.
-	barrierTimeout = 7 * time.Second
-	// backgroundInterval separates the steps of loading and of maintenance while they have no work.
-	backgroundInterval = 100 * time.Millisecond
-)
+// backgroundInterval separates the steps of loading and of maintenance while they have no work.
+const backgroundInterval = 100 * time.Millisecond
 
 // Proxy implements api.Backend and api.Proxy.
 type Proxy struct {
-	*upstream.FailoverClient
+	*relay.Forwarder
 	*mirror.Cache
 	config mirror.Config
 	// denialCount belongs to runSubscriptions.
@@ -39,19 +37,19 @@ type Proxy struct {
 
 // Open returns a proxy that works while Run runs. It sets Source and StartReadAhead of cacheConfig.
 func Open(linkConfig upstream.Config, cacheConfig mirror.Config) (*Proxy, error) {
-	link := upstream.NewFailoverClient(linkConfig)
+	link := relay.NewForwarder(linkConfig)
 	cacheConfig.Source, cacheConfig.StartReadAhead = link, func(read func()) { go read() }
 	cache, err := mirror.Open(cacheConfig)
 	if err != nil {
 		return nil, err
 	}
-	return &Proxy{FailoverClient: link, Cache: cache, config: cacheConfig}, nil
+	return &Proxy{Forwarder: link, Cache: cache, config: cacheConfig}, nil
 }
 
 // Run returns upstream.ErrClusterReplaced or the error of ctx, after removing the proxy's files.
 func (p *Proxy) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return p.FailoverClient.Run(ctx) })
+	group.Go(func() error { return p.Forwarder.Run(ctx) })
 	group.Go(func() error { return p.runSubscriptions(ctx) })
 	group.Go(func() error { return p.repeatStep(ctx, func() (bool, error) { return p.loadRange(ctx) }) })
 	group.Go(func() error { return p.repeatStep(ctx, p.Maintain) })
@@ -97,7 +95,7 @@ func (p *Proxy) Execute(ctx context.Context, command []byte) (mvcc.Result, error
 
 // WaitForReadIndex returns once the store reflects every write that was acknowledged before the call.
 func (p *Proxy) WaitForReadIndex(ctx context.Context) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, barrierTimeout, rpctypes.ErrGRPCTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, status.RequestTimeout, rpctypes.ErrGRPCTimeout)
 	defer cancel()
 	return p.WaitForBarrier(ctx)
 }

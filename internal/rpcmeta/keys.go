@@ -11,10 +11,8 @@ const (
 	ForwardedKey = "revstore-forwarded"
 	// SharedConnectionKey marks a call whose connection also carries the calls of other clients, as a proxy's does.
 	SharedConnectionKey = "revstore-shared-connection"
-	// RenewalHeartbeatKey marks a Delta.Subscribe call that only monitors a connection for lease renewals.
-	RenewalHeartbeatKey = "revstore-renewal-heartbeat"
-	// RepeatedRenewalKey marks a stream on which a proxy sends the second copies of renewals.
-	RepeatedRenewalKey = "revstore-repeated-renewals"
+	// RenewalPathKey marks a half-closed call with a batch of lease renewals. Each relay appends its id.
+	RenewalPathKey = "revstore-renewal-path"
 	// GatewayClientKey identifies the HTTP connection of a call of the JSON gateway.
 	GatewayClientKey = "revstore-gateway-client"
 	// GatewayCallKey identifies the HTTP request of a unary call of the JSON gateway.

@@ -3,10 +3,14 @@ package status
 
 import (
 	"fmt"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 )
+
+// RequestTimeout is how long a server waits for a write or a read barrier. It is etcd's.
+const RequestTimeout = 7 * time.Second
 
 // ErrWriteNotSent has the only text after which clientv3 repeats a write on another member. It must never be
 // returned for a request that may have been proposed.
@@ -18,14 +22,6 @@ type Caller interface {
 	Err() error
 	// Value is that method of context.Context. It identifies the client.
 	Value(key any) any
-}
-
-// ReadOrder keeps a forwarded RangeStream in order with the other reads of the server that forwards it.
-type ReadOrder struct {
-	// A serializable read becomes a linearizable read if the upstream server's revision is below MinRevision.
-	MinRevision int64
-	// RecordRevision receives the revision of the response's header, as soon as that is known.
-	RecordRevision func(revision int64)
 }
 
 // ResponseSizeError reports that the response of a forwarded call was discarded for its size.

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
@@ -17,28 +19,29 @@ import (
 )
 
 const (
-	// maxCallAttempts bounds the sessions on which one call is tried.
-	maxCallAttempts = 4
+	// MaxCallAttempts bounds the sessions on which one call is tried.
+	MaxCallAttempts = 4
 	// retryPeriod is the time from the start of a call in which a refusal is retried. Without it, each proxy of a chain
 	// would multiply the duration of a failing call.
-	retryPeriod = connectTimeout + silenceTimeout
+	retryPeriod = ConnectTimeout + silenceTimeout
 )
 
-var errSessionEnded = grpcstatus.Error(codes.Unavailable, "revstore: the connection to the upstream server has ended")
+// ErrSessionEnded fails a call whose connection was closed.
+var ErrSessionEnded = grpcstatus.Error(codes.Unavailable, "revstore: the connection to the upstream server has ended")
 
-// runCall runs call on the current session. It repeats it on another if the server refused it unexecuted or, with
+// RunCall runs call on the current session. It repeats it on another if the server refused it unexecuted or, with
 // isIdempotent, was unavailable in any way.
-func (l *FailoverClient) runCall(ctx context.Context, isIdempotent bool, call func(*Session) error) error {
+func (l *FailoverClient) RunCall(ctx context.Context, isIdempotent bool, call func(*Session) error) error {
 	startTime := time.Now()
 	for attemptCount := 1; ; attemptCount++ {
-		session, err := l.acquireSession(ctx)
+		session, err := l.AcquireSession(ctx)
 		if err != nil {
 			return err
 		}
 		err = session.runAttempt(ctx, isIdempotent, call)
 		canRetryRefusal := time.Since(startTime) < retryPeriod
 		switch {
-		case attemptCount == maxCallAttempts:
+		case attemptCount == MaxCallAttempts:
 			return err
 		case errors.Is(err, status.ErrWriteNotSent):
 			wasOpen := session.isOpen()
@@ -62,27 +65,28 @@ func (l *FailoverClient) runCall(ctx context.Context, isIdempotent bool, call fu
 	}
 }
 
-// runUnaryCall is runCall for a call with request. Each server starts its own timeout, so a linearizable read whose
-// first session has ended fails txnTimeout after its start. That requires hasLostQuorum, since a large response can
-// take longer on a slow link.
-func (l *FailoverClient) runUnaryCall(
+// RunUnaryCall is RunCall for a call with request. Each server starts its own timeout, so a linearizable read whose
+// first session has ended fails status.RequestTimeout after its start. That requires hasLostQuorum, since a large
+// response can take longer on a slow link.
+func (l *FailoverClient) RunUnaryCall(
 	ctx context.Context, request any, isIdempotent bool, call func(context.Context, *Session) error,
 ) error {
 	if !isIdempotent || !needsQuorum(request) {
-		return l.runCall(ctx, isIdempotent, func(session *Session) error { return call(ctx, session) })
+		return l.RunCall(ctx, isIdempotent, func(session *Session) error { return call(ctx, session) })
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stopTimer := l.startReadTimer(cancel)
+	stopTimer := l.StartReadTimer(cancel)
 	defer stopTimer()
-	return l.runCall(ctx, true, func(session *Session) error { return convertReadTimeout(ctx, call(ctx, session)) })
+	return l.RunCall(ctx, true, func(session *Session) error { return ConvertReadTimeout(ctx, call(ctx, session)) })
 }
 
-// startReadTimer calls cancel once txnTimeout has passed, the current session has ended, and hasLostQuorum is true.
-func (l *FailoverClient) startReadTimer(cancel context.CancelCauseFunc) (stopTimer func()) {
+// StartReadTimer calls cancel once status.RequestTimeout has passed, the current session has ended, and hasLostQuorum
+// is true.
+func (l *FailoverClient) StartReadTimer(cancel context.CancelCauseFunc) (stopTimer func()) {
 	var isStopped atomic.Bool
 	firstSession := l.current.Load().session
-	timer := time.AfterFunc(txnTimeout, func() {
+	timer := time.AfterFunc(status.RequestTimeout, func() {
 		for ; !isStopped.Load(); time.Sleep(deltapb.HeartbeatInterval) {
 			if !firstSession.isOpen() && l.hasLostQuorum() {
 				cancel(rpctypes.ErrGRPCTimeout)
@@ -96,8 +100,8 @@ func (l *FailoverClient) startReadTimer(cancel context.CancelCauseFunc) (stopTim
 	}
 }
 
-// convertReadTimeout replaces an err that is not nil if startReadTimer has canceled ctx.
-func convertReadTimeout(ctx context.Context, err error) error {
+// ConvertReadTimeout replaces an err that is not nil if StartReadTimer has canceled ctx.
+func ConvertReadTimeout(ctx context.Context, err error) error {
 	if err != nil && errors.Is(context.Cause(ctx), rpctypes.ErrGRPCTimeout) {
 		return rpctypes.ErrGRPCTimeout
 	}
@@ -114,32 +118,73 @@ func (s *Session) runAttempt(ctx context.Context, isIdempotent bool, call func(*
 	if err != nil {
 		return err
 	}
-	err = convertError(ctx, call(s))
+	err = ConvertError(ctx, call(s))
 	s.liveness.hasTimedOut.Store(errors.Is(err, rpctypes.ErrGRPCTimeout))
 	return err
 }
 
-// acquireSession is WaitForSession with a timeout, whose error makes clientv3 repeat any request.
-func (l *FailoverClient) acquireSession(ctx context.Context) (*Session, error) {
+// AcquireSession is WaitForSession with a timeout, whose error makes clientv3 repeat any request.
+func (l *FailoverClient) AcquireSession(ctx context.Context) (*Session, error) {
 	session := l.current.Load().session
 	if session.isOpen() {
 		return session, nil
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, status.ErrWriteNotSent)
+	ctx, cancel := context.WithTimeoutCause(ctx, ConnectTimeout, status.ErrWriteNotSent)
 	defer cancel()
 	return l.WaitForSession(ctx)
 }
 
-// convertError keeps a closed connection from looking like a cancellation, after which clientv3 repeats even a write
+// ConvertError keeps a closed connection from looking like a cancellation, after which clientv3 repeats even a write
 // unless its own context has ended.
-func convertError(ctx context.Context, err error) error {
+func ConvertError(ctx context.Context, err error) error {
 	switch code := grpcstatus.Code(err); {
 	case code == codes.Canceled && ctx.Err() == nil:
-		return errSessionEnded
+		return ErrSessionEnded
 	case code == codes.Unavailable && strings.Contains(err.Error(), errSecondConnection.Error()):
 		// gRPC needs a new connection only for a call that it has not sent, or that a stopping server has not accepted.
 		return status.ErrWriteNotSent
 	default:
 		return err
+	}
+}
+
+// IsQueuedCallExpired reports whether a call that has waited since startTime must fail without an attempt. That
+// requires an outage of retryPeriod or a timeout on a stalled session, so that a change of the server or a slow barrier
+// does not fail the whole queue.
+func (l *FailoverClient) IsQueuedCallExpired(startTime time.Time) bool {
+	if time.Since(startTime) < retryPeriod {
+		return false
+	}
+	session := l.current.Load().session
+	return time.Duration(readMonotonicNanos()-l.leaderTime.Load()) >= retryPeriod ||
+		session.isOpen() && session.liveness.isStalled.Load() && session.liveness.hasTimedOut.Load()
+}
+
+// RunStream is RunCall with one attempt.
+func (l *FailoverClient) RunStream(ctx context.Context, call func(*Session) error) error {
+	session, err := l.AcquireSession(ctx)
+	if err != nil {
+		return err
+	}
+	session.callCount.Add(1)
+	defer session.callCount.Add(-1)
+	return call(session)
+}
+
+// needsQuorum reports whether a member waits for a read barrier before it answers request, which writes nothing.
+func needsQuorum(request any) bool {
+	switch request := request.(type) {
+	case *pb.RangeRequest:
+		return !request.GetSerializable()
+	case *pb.TxnRequest:
+		ops := slices.Concat(request.Success, request.Failure)
+		return len(ops) == 0 ||
+			slices.ContainsFunc(ops, func(op *pb.RequestOp) bool { return needsQuorum(op.GetRequestRange()) })
+	case *pb.MemberListRequest:
+		return request.Linearizable
+	case *pb.StatusRequest, *pb.HashKVRequest, *pb.AuthenticateRequest:
+		return false
+	default:
+		return true
 	}
 }

@@ -1,12 +1,21 @@
 package upstream
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
+	"net/url"
 	"os"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 // monitoredConnection fails after silenceTimeout. It times bytes and not heartbeats, because on a slow link a
@@ -57,3 +66,57 @@ func discardUnsentOnClose(connection net.Conn) error {
 		return nil
 	}
 }
+
+// newConnection takes the dialer among options.
+func (c *Config) newConnection(endpoint url.URL, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	transportCredentials := insecure.NewCredentials()
+	if endpoint.Scheme == "https" && c.Dial == nil {
+		transportCredentials = NewReloadingCredentials(c.GetTLSConfig)
+	}
+	return grpc.NewClient("passthrough:///"+endpoint.Host, append(append(c.buildIdentityOptions(), options...),
+		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithStaticStreamWindowSize(StreamWindowBytes),
+		grpc.WithStaticConnWindowSize(ConnectionWindowBytes),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.ForceCodecV2(wire.Codec{})),
+	)...)
+}
+
+// DialEndpoint calls Dial, or without that opens a TCP connection.
+func (c *Config) DialEndpoint(ctx context.Context, endpoint url.URL) (net.Conn, error) {
+	if c.Dial != nil {
+		return c.Dial(ctx, endpoint)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", endpoint.Host)
+}
+
+func (c *Config) dialWithoutLinger(ctx context.Context, endpoint url.URL, timeout time.Duration) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	connection, err := c.DialEndpoint(ctx, endpoint)
+	if err != nil {
+		return nil, err
+	}
+	err = discardUnsentOnClose(connection)
+	if err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return connection, nil
+}
+
+// NewReloadingCredentials returns credentials that use the result of getConfig at the time of each handshake.
+func NewReloadingCredentials(getConfig func() *tls.Config) credentials.TransportCredentials {
+	return reloadingCredentials{credentials.NewTLS(getConfig()), getConfig}
+}
+
+type reloadingCredentials struct {
+	credentials.TransportCredentials
+	getConfig func() *tls.Config
+}
+
+func (c reloadingCredentials) ClientHandshake(
+	ctx context.Context, authority string, connection net.Conn,
+) (net.Conn, credentials.AuthInfo, error) {
+	return credentials.NewTLS(c.getConfig()).ClientHandshake(ctx, authority, connection)
+}
+
+func (c reloadingCredentials) Clone() credentials.TransportCredentials { return c }

@@ -48,7 +48,7 @@ func TestConnectionIsResetAtItsClose(t *testing.T) {
 	require.NoError(t, err)
 	defer listener.Close()
 	connection, err := NewFailoverClient(Config{}).dialServer(
-		t.Context(), &Session{endpoint: url.URL{Host: listener.Addr().String()}},
+		t.Context(), &Session{Endpoint: url.URL{Host: listener.Addr().String()}},
 	)
 	require.NoError(t, err)
 	accepted, err := listener.Accept()

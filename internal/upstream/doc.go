@@ -4,6 +4,8 @@
 // heartbeats carry the server's state. It ends when the connection receives nothing for a second, when the server stops
 // serving, or when the server has no leader and another endpoint has one.
 //
+// A RouteSet selects a server for each attempt of a call, without sessions.
+//
 // Guarantees:
 //   - All sessions of a link belong to one cluster.
 //   - A write is sent again only after a server has stated that it did not execute it.

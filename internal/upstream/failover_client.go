@@ -20,20 +20,17 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"golang.org/x/time/rate"
 
-	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 const (
-	// attemptInterval is the time after which the next endpoint is tried beside those that have not answered yet. It is
+	// AttemptInterval is the time after which the next endpoint is tried beside those that have not answered yet. It is
 	// also the pause after all have failed.
-	attemptInterval = 100 * time.Millisecond
-	// connectTimeout bounds the wait of a call for a session.
-	connectTimeout     = 2 * silenceTimeout
+	AttemptInterval = 100 * time.Millisecond
+	// ConnectTimeout bounds the wait of a call for a session.
+	ConnectTimeout     = 2 * silenceTimeout
 	failureLogInterval = 5 * time.Second
-	// maxForwardedCallCount is half of the lowest limit of a server on unary calls. The server counts a link as one
-	// client, so a flood that reached that limit would make it refuse the calls of the link's other clients.
-	maxForwardedCallCount = 512
 )
 
 // ErrClusterReplaced reports that most endpoints now belong to another cluster, as after a restore from a backup.
@@ -58,16 +55,12 @@ type Config struct {
 	IsLeaf     bool
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-	// acceptsForwardedHeartbeats lets a member that only forwards renewals provide a session.
-	acceptsForwardedHeartbeats bool
 }
 
 // FailoverClient keeps a session with one of the endpoints.
 type FailoverClient struct {
 	// id is this link's element of deltapb.ServerState.ProxyPath.
-	id string
-	// marksCalls adds rpcmeta.ForwardedKey to the forwarded calls.
-	marksCalls   bool
+	id           string
 	config       Config
 	current      atomic.Pointer[sessionSlot]
 	connectError atomic.Pointer[error]
@@ -76,12 +69,7 @@ type FailoverClient struct {
 	// creation.
 	leaderTime atomic.Int64
 	// quorumTime is the last leaderTime at which reachesLeader was true, or the time of the link's creation.
-	quorumTime atomic.Int64
-	// lateEndpoints holds those whose session has ended since the first errRenewalLate, the most recent last. Only Run
-	// uses it.
-	lateEndpoints []url.URL
-	// callSlots lets the clients take turns in forwarding unary calls.
-	callSlots                                *admission.FairSemaphore
+	quorumTime                               atomic.Int64
 	sessionCount, returnCount, receivedBytes prometheus.Counter
 }
 
@@ -93,9 +81,10 @@ type sessionSlot struct {
 
 // NewFailoverClient returns a link that connects while Run runs.
 func NewFailoverClient(config Config) *FailoverClient {
-	link := &FailoverClient{config: config, preference: rand.Int(), sessionCount: promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
+	link := &FailoverClient{config: config, preference: rand.Int()}
+	link.sessionCount = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "revstore_upstream_sessions_total", Help: "Times that an upstream server was selected.",
-	})}
+	})
 	link.id = string(binary.LittleEndian.AppendUint64(nil, rand.Uint64()))
 	link.returnCount = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "revstore_upstream_returns_total",
@@ -106,7 +95,6 @@ func NewFailoverClient(config Config) *FailoverClient {
 	})
 	link.leaderTime.Store(readMonotonicNanos())
 	link.quorumTime.Store(readMonotonicNanos())
-	link.callSlots = admission.NewFairSemaphore(maxForwardedCallCount)
 	link.current.Store(&sessionSlot{replaced: make(chan struct{})})
 	return link
 }
@@ -123,7 +111,7 @@ func (l *FailoverClient) Run(ctx context.Context) error {
 			err = l.identifyCluster(ctx, next, cancel)
 			if next.getClusterID() != l.config.ClusterID {
 				next.discard()
-				next, err = nil, cmp.Or(err, fmt.Errorf("%s: most endpoints belong to another cluster", &next.endpoint))
+				next, err = nil, cmp.Or(err, fmt.Errorf("%s: most endpoints belong to another cluster", &next.Endpoint))
 			}
 		}
 		switch {
@@ -137,7 +125,7 @@ func (l *FailoverClient) Run(ctx context.Context) error {
 		case ctx.Err() == nil:
 			l.connectError.Store(&err)
 			failureLog.Do(func() { l.config.Logger.Warn("no upstream endpoint is available", "error", err) })
-			time.Sleep(attemptInterval)
+			time.Sleep(AttemptInterval)
 		}
 	}
 	return context.Cause(ctx)
@@ -150,12 +138,12 @@ func (l *FailoverClient) replaceSession(next *Session) {
 	if previous.session != nil {
 		previous.session.endSession(errors.New("it has no leader, or does not reach it"))
 		logger = logger.With(
-			"previous", previous.session.endpoint.String(), "cause", context.Cause(previous.session.Context),
+			"previous", previous.session.Endpoint.String(), "cause", context.Cause(previous.session.Context),
 		)
 	}
 	l.sessionCount.Inc()
 	logger.Info(
-		"selected an upstream endpoint", "endpoint", next.endpoint.String(), "cluster",
+		"selected an upstream endpoint", "endpoint", next.Endpoint.String(), "cluster",
 		types.ID(l.config.ClusterID).String(),
 	)
 }
@@ -208,7 +196,7 @@ func (l *FailoverClient) selectSession(ctx context.Context, previous *Session) (
 			finishedCount++
 		case <-previousEnded:
 			return l.selectSession(ctx, previous)
-		case <-time.After(attemptInterval):
+		case <-time.After(AttemptInterval):
 			continue
 		}
 		if result.err != nil {
@@ -218,7 +206,7 @@ func (l *FailoverClient) selectSession(ctx context.Context, previous *Session) (
 		switch clusterID := result.session.getClusterID(); {
 		case l.config.ClusterID != 0 && clusterID != l.config.ClusterID:
 			err = errors.Join(err, fmt.Errorf(
-				"%s: cluster is %s, expected %s", &result.session.endpoint, types.ID(clusterID),
+				"%s: cluster is %s, expected %s", &result.session.Endpoint, types.ID(clusterID),
 				types.ID(l.config.ClusterID),
 			))
 			foreignCounts[clusterID]++
@@ -259,7 +247,7 @@ func (l *FailoverClient) runAttempt(
 }
 
 // orderEndpoints spreads links over the servers. It starts a new link with the preferred endpoint, and otherwise leaves
-// the server that has just failed for last, followed only by l.lateEndpoints.
+// the server that has just failed for last.
 func (l *FailoverClient) orderEndpoints(previous *Session) []url.URL {
 	listed := l.config.ListEndpoints()
 	endpoints := slices.Clone(listed)
@@ -267,21 +255,11 @@ func (l *FailoverClient) orderEndpoints(previous *Session) []url.URL {
 	firstIndex := 0
 	switch {
 	case previous != nil:
-		firstIndex = slices.Index(endpoints, previous.endpoint) + 1
+		firstIndex = slices.Index(endpoints, previous.Endpoint) + 1
 	case len(endpoints) > 0:
 		firstIndex = slices.Index(endpoints, l.getPreferredEndpoint(listed))
 	}
-	endpoints = slices.Concat(endpoints[firstIndex:], endpoints[:firstIndex])
-	if previous != nil && (len(l.lateEndpoints) > 0 || errors.Is(context.Cause(previous.Context), errRenewalLate)) {
-		l.lateEndpoints = slices.DeleteFunc(
-			l.lateEndpoints, func(endpoint url.URL) bool { return endpoint == previous.endpoint },
-		)
-		l.lateEndpoints = append(l.lateEndpoints, previous.endpoint)
-	}
-	slices.SortStableFunc(endpoints, func(a, b url.URL) int {
-		return cmp.Compare(slices.Index(l.lateEndpoints, a), slices.Index(l.lateEndpoints, b))
-	})
-	return endpoints
+	return slices.Concat(endpoints[firstIndex:], endpoints[:firstIndex])
 }
 
 // WaitForSession returns an open session, or the error of ctx.
@@ -324,4 +302,15 @@ func (l *FailoverClient) GetStatus() status.Status {
 		result.LeaderID = state.GetLeaderId()
 	}
 	return result
+}
+
+// ReadEvents calls that method of the Delta service.
+func (l *FailoverClient) ReadEvents(
+	ctx context.Context, request *deltapb.ReadEventsRequest,
+) (response *deltapb.ReadEventsResponse, err error) {
+	err = l.RunCall(ctx, true, func(session *Session) (err error) {
+		response, err = session.ReadEvents(ctx, request)
+		return err
+	})
+	return response, err
 }

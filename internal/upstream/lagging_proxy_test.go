@@ -69,7 +69,7 @@ func newLinkToFakeProxy(t *testing.T, proxy *fakeProxy) *FailoverClient {
 
 // newFakeSession returns an open session whose server has a leader, and has confirmed no barrier.
 func newFakeSession(t *testing.T, hopCount uint32) *Session {
-	session := &Session{endpoint: url.URL{Host: "previous"}}
+	session := &Session{Endpoint: url.URL{Host: "previous"}}
 	session.Context, session.endSession = context.WithCancelCause(t.Context())
 	session.state.Store(&deltapb.ServerState{ClusterId: 1, LeaderId: 1, HopCount: hopCount})
 	return session
@@ -84,7 +84,7 @@ func TestLaggingProxyReplacesStalledSessionOnceThatEnds(t *testing.T) {
 		require.ErrorIs(t, err, errNoBarrier)
 
 		startTime := time.Now()
-		time.AfterFunc(silenceTimeout/4, func() { previous.endSession(errRenewalLate) })
+		time.AfterFunc(silenceTimeout/4, func() { previous.endSession(errServerSlow) })
 		selected, err := link.selectSession(t.Context(), previous)
 		require.NoError(t, err)
 		require.Equal(t, silenceTimeout/4, time.Since(startTime))

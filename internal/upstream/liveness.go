@@ -105,14 +105,16 @@ func (s *Session) waitUntilResponsive(ctx context.Context) error {
 func (s *Session) sendProbe(timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(s.Context, timeout)
 	defer cancel()
-	_, _ = grpc_health_v1.NewHealthClient(s.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{}) // Any answer suffices.
+	_, _ = grpc_health_v1.NewHealthClient(s.Connection).Check(
+		ctx, &grpc_health_v1.HealthCheckRequest{},
+	) // Any answer suffices.
 }
 
 // requestBarriers runs until the session ends. A member that hears its leader but cannot reach it sends heartbeats
 // like any other, and confirms no barrier.
 func (s *Session) requestBarriers(heartbeats deltapb.Delta_SubscribeClient) {
 	for barrierID := uint64(1); s.isOpen(); barrierID++ {
-		s.sendRequest(heartbeats, &deltapb.SubscribeRequest{BarrierId: barrierID, ProbeId: firstProbeID})
+		_ = heartbeats.Send(&deltapb.SubscribeRequest{BarrierId: barrierID}) // The receive reports a failure.
 		s.waitForBarrier()
 		select {
 		case <-time.After(barrierInterval):

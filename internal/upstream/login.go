@@ -73,9 +73,9 @@ func (t *TokenSource) getToken(ctx context.Context, connection grpc.ClientConnIn
 	return t.token, nil
 }
 
-// recordResult reports whether err may be due to the token of ctx, which is then replaced. The denial of a relayed
+// RecordResult reports whether err may be due to the token of ctx, which is then replaced. The denial of a relayed
 // call is that of its client.
-func (t *TokenSource) recordResult(ctx context.Context, err error) (isSuspect bool) {
+func (t *TokenSource) RecordResult(ctx context.Context, err error) (isSuspect bool) {
 	if err == nil {
 		return false
 	}
@@ -117,7 +117,7 @@ func (t *TokenSource) interceptUnary(
 			return err
 		}
 		err = invoke(callCtx, method, request, response, connection, options...)
-		if !t.recordResult(callCtx, err) || isRepetition {
+		if !t.RecordResult(callCtx, err) || isRepetition {
 			return err
 		}
 	}
@@ -146,7 +146,7 @@ type authenticatedStream struct {
 
 func (s authenticatedStream) RecvMsg(message any) error {
 	err := s.ClientStream.RecvMsg(message)
-	s.tokens.recordResult(s.ctx, err)
+	s.tokens.RecordResult(s.ctx, err)
 	return err
 }
 
@@ -160,11 +160,11 @@ func (m linkMetadata) GetRequestMetadata(context.Context, ...string) (map[string
 func (linkMetadata) RequireTransportSecurity() bool { return false }
 
 // buildIdentityOptions returns the dial options with which a session identifies itself. A member is trusted as a peer.
-func (l *FailoverClient) buildIdentityOptions() []grpc.DialOption {
+func (c *Config) buildIdentityOptions() []grpc.DialOption {
 	kind := rpcmeta.ProxyLink
-	if l.config.IsLeaf || l.config.Dial != nil {
+	if c.IsLeaf || c.Dial != nil {
 		kind = rpcmeta.ClientLink
 	}
-	tokens := &TokenSource{Login: l.config.Login}
+	tokens := &TokenSource{Login: c.Login}
 	return append(tokens.BuildDialOptions(), grpc.WithPerRPCCredentials(linkMetadata{rpcmeta.LinkKey: kind}))
 }

@@ -70,18 +70,18 @@ func (l *FailoverClient) replaceWhenOutranked(ctx context.Context, current *Sess
 // waitForFasterSession returns a session with another endpoint once the server of current is slow, or nil once stop is
 // closed.
 func (l *FailoverClient) waitForFasterSession(ctx context.Context, stop <-chan struct{}, current *Session) *Session {
-	for delay := attemptInterval; ; {
+	for delay := AttemptInterval; ; {
 		select {
 		case <-stop:
 			return nil
 		case <-time.After(delay):
 		}
-		if delay = attemptInterval; !current.isSlow() {
+		if delay = AttemptInterval; !current.isSlow() {
 			continue
 		}
 		endpoints := l.config.ListEndpoints()
 		for _, index := range rand.Perm(len(endpoints)) {
-			if endpoints[index] == current.endpoint {
+			if endpoints[index] == current.Endpoint {
 				continue
 			}
 			candidate, _ := l.openSession(ctx, endpoints[index]) // After an error, candidate is nil and has no leader.
@@ -109,7 +109,7 @@ func (l *FailoverClient) waitForPreferredSession(ctx context.Context, stop <-cha
 	if l.config.FailbackDelay == 0 {
 		return nil
 	}
-	for endpoint := l.getPreferredEndpoint(l.config.ListEndpoints()); endpoint != current.endpoint; {
+	for endpoint := l.getPreferredEndpoint(l.config.ListEndpoints()); endpoint != current.Endpoint; {
 		candidate, _ := l.openSession(ctx, endpoint) // After an error, candidate is nil and has no leader.
 		select {
 		case <-stop:

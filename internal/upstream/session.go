@@ -5,26 +5,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"net/url"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
-	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	memberstatus "github.com/voskar-cloud/revstore/internal/status"
-	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 const (
@@ -35,15 +28,16 @@ const (
 	// maxHopCount bounds a chain of proxies.
 	maxHopCount = 8
 
-	// Fixed flow control windows turn off gRPC's bandwidth estimation, which sends a ping for most responses.
-	streamWindowBytes     = 1 << 20
-	connectionWindowBytes = 8 << 20
+	// StreamWindowBytes and ConnectionWindowBytes turn off gRPC's bandwidth estimation, which sends a ping for most
+	// responses.
+	StreamWindowBytes = 1 << 20
+	// ConnectionWindowBytes covers all streams.
+	ConnectionWindowBytes = 8 << 20
 )
 
 var (
 	errSecondConnection = errors.New("a session has only one connection")
 	errCycle            = errors.New("the server is downstream of this proxy; check the endpoints for a cycle")
-	errLeaderLost       = errors.New("it has lost its leader")
 	errNoDeltaService   = errors.New("the server has no Delta service; it is etcd, or a revstore that needs an upgrade")
 )
 
@@ -52,20 +46,16 @@ type Session struct {
 	deltapb.DeltaClient
 	History historypb.HistoryClient
 	// Context ends with the session.
-	Context context.Context
+	Context    context.Context
+	Endpoint   url.URL
+	Connection *grpc.ClientConn
 
-	endpoint   url.URL
 	isLeaf     bool
 	linkID     string
-	connection *grpc.ClientConn
 	endSession context.CancelCauseFunc
 	state      atomic.Pointer[deltapb.ServerState]
 	txns       txnStream
 	liveness   livenessState
-	echo       echoMonitor
-	// sendMutex serializes the requests of the heartbeat stream, each of which repeats sentBarrierID.
-	sendMutex     sync.Mutex
-	sentBarrierID uint64
 	// callCount is the number of forwarded calls in progress.
 	callCount atomic.Int64
 	// isIntermediate is that flag of the last heartbeat.
@@ -76,36 +66,21 @@ type Session struct {
 
 // openSession returns once the server has reported its state. The session ends at the latest with ctx.
 func (l *FailoverClient) openSession(ctx context.Context, endpoint url.URL) (*Session, error) {
-	transportCredentials := insecure.NewCredentials()
-	if endpoint.Scheme == "https" && l.config.Dial == nil {
-		transportCredentials = credentials.NewTLS(l.config.GetTLSConfig())
-	}
-	session := &Session{endpoint: endpoint, isLeaf: l.config.IsLeaf, linkID: l.id}
+	session := &Session{Endpoint: endpoint, isLeaf: l.config.IsLeaf, linkID: l.id}
 	session.txns.maxUnsentBytes = max(minUnsentBytes, l.config.MaxUnsentBytes)
 	session.liveness.barrierCompleted, session.liveness.firstBarrierCompleted = make(chan struct{}, 1), make(chan struct{})
-	connection, err := grpc.NewClient("passthrough:///"+endpoint.Host, append(l.buildIdentityOptions(),
-		grpc.WithTransportCredentials(transportCredentials),
-		grpc.WithContextDialer(l.newSingleDialer(session)),
-		grpc.WithStaticStreamWindowSize(streamWindowBytes),
-		grpc.WithStaticConnWindowSize(connectionWindowBytes),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.ForceCodecV2(wire.Codec{})),
-	)...)
+	connection, err := l.config.newConnection(endpoint, grpc.WithContextDialer(l.newSingleDialer(session)))
 	if err != nil {
 		return nil, err
 	}
-	session.DeltaClient, session.History, session.connection = deltapb.NewDeltaClient(connection), historypb.NewHistoryClient(connection), connection
+	session.Connection, session.DeltaClient = connection, deltapb.NewDeltaClient(connection)
+	session.History = historypb.NewHistoryClient(connection)
 	session.Context, session.endSession = context.WithCancelCause(ctx)
-	if l.config.acceptsForwardedHeartbeats {
-		ctx = metadata.AppendToOutgoingContext(ctx, rpcmeta.RenewalHeartbeatKey, "true")
-	}
 	context.AfterFunc(session.Context, func() { session.drainConnection(ctx) })
 	// The heartbeats continue during the drain, which silence would end.
 	heartbeats, err := session.Subscribe(ctx)
 	if err == nil {
 		go session.requestBarriers(heartbeats)
-		if !session.isLeaf { // A leaf relays no renewals.
-			go session.sendProbeIDs(heartbeats)
-		}
 		err = session.receiveHeartbeat(heartbeats)
 	}
 	if status.Code(err) == codes.Unimplemented {
@@ -118,11 +93,7 @@ func (l *FailoverClient) openSession(ctx context.Context, endpoint url.URL) (*Se
 	go func() {
 		var err error
 		for err == nil {
-			hadLeader := session.hasLeader()
 			err = session.receiveHeartbeat(heartbeats)
-			if err == nil && l.config.acceptsForwardedHeartbeats && hadLeader && !session.hasLeader() {
-				err = errLeaderLost // The server forwards only a call that starts while it has no leader.
-			}
 		}
 		session.isServerStopping.Store(errors.Is(err, rpctypes.ErrGRPCStopped))
 		session.endSession(err)
@@ -143,7 +114,7 @@ func (s *Session) drainConnection(ctx context.Context) {
 			isDrained = true
 		}
 	}
-	_ = s.connection.Close() // It fails only if it is closed already.
+	_ = s.Connection.Close() // It fails only if it is closed already.
 }
 
 // discard ends a session that was never used. s may be nil.
@@ -163,7 +134,6 @@ func (s *Session) receiveHeartbeat(heartbeats deltapb.Delta_SubscribeClient) err
 	case state != nil:
 		s.state.Store(state)
 	}
-	s.echo.recordHeartbeat(response.GetState().GetProbeId(), time.Now())
 	s.isIntermediate.Store(response.GetIsIntermediate())
 	s.recordBarrier(response.GetBarrierId())
 	return err
@@ -186,24 +156,10 @@ func (l *FailoverClient) newSingleDialer(session *Session) func(context.Context,
 	}
 }
 
-func (c *Config) dialEndpoint(ctx context.Context, endpoint url.URL) (net.Conn, error) {
-	if c.Dial != nil {
-		return c.Dial(ctx, endpoint)
-	}
-	return new(net.Dialer).DialContext(ctx, "tcp", endpoint.Host)
-}
-
-func (l *FailoverClient) dialServer(ctx context.Context, session *Session) (connection net.Conn, err error) {
-	endpoint := session.endpoint
-	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
-	defer cancel()
-	connection, err = l.config.dialEndpoint(ctx, endpoint)
+func (l *FailoverClient) dialServer(ctx context.Context, session *Session) (net.Conn, error) {
+	connection, err := l.config.dialWithoutLinger(ctx, session.Endpoint, silenceTimeout)
 	if err != nil {
 		return nil, err
-	}
-	err = discardUnsentOnClose(connection)
-	if err != nil {
-		return nil, errors.Join(err, connection.Close())
 	}
 	return newMonitoredConnection(connection, func(byteCount int) {
 		l.receivedBytes.Add(float64(byteCount))

@@ -26,8 +26,6 @@ const (
 	// maxSentTxnCount bounds the transactions that wait for their result. Further ones stay in the queue, from which a
 	// cancellation can still remove them, instead of moving into the flow control window.
 	maxSentTxnCount = 1024
-	// txnTimeout is etcd's request timeout.
-	txnTimeout = 7 * time.Second
 	// Results that add up to more than largeResultBytes can delay those behind them on the stream.
 	largeResultBytes = 16 << 10
 )
@@ -60,10 +58,10 @@ type txnResult struct {
 // ExecuteTxn sends a command of deltapb.Txn, and returns the serialized TxnResponse. If ctx ends first, it withdraws the
 // command from its queue, or from that of the server.
 func (l *FailoverClient) ExecuteTxn(callerCtx context.Context, command []byte) (response []byte, err error) {
-	ctx, cancel := context.WithTimeoutCause(callerCtx, txnTimeout, rpctypes.ErrGRPCTimeout)
+	ctx, cancel := context.WithTimeoutCause(callerCtx, status.RequestTimeout, rpctypes.ErrGRPCTimeout)
 	defer cancel()
 	results, startTime := make(chan txnResult, 1), time.Now()
-	err = l.runCall(ctx, false, func(session *Session) error {
+	err = l.RunCall(ctx, false, func(session *Session) error {
 		id, err := session.txns.addTxn(session, command, results)
 		if err != nil {
 			return err
@@ -100,15 +98,16 @@ func receiveResult(ctx context.Context, results <-chan txnResult) (result txnRes
 	}
 }
 
-// mayBeBehindLargeResults reports whether the transaction id was sent, and large results have arrived within txnTimeout.
-// Those that a proxy receives are not visible here, so one with a leader gets until maxLinkDelay after startTime,
-// unless it has stopped answering requests.
+// mayBeBehindLargeResults reports whether the transaction id was sent, and large results have arrived within
+// status.RequestTimeout. Those that a proxy receives are not visible here, so one with a leader gets until maxLinkDelay
+// after startTime, unless it has stopped answering requests.
 func (s *Session) mayBeBehindLargeResults(id uint64, startTime time.Time) bool {
 	txns, state := &s.txns, s.state.Load()
 	mayProxyWait := state.GetHopCount() > 0 && state.GetLeaderId() != 0 && time.Since(startTime) < maxLinkDelay && s.liveness.lateProbeCount.Load() == 0
 	txns.mutex.Lock()
 	defer txns.mutex.Unlock()
-	return (len(txns.unsent) == 0 || id < txns.unsent[0].Id) && (mayProxyWait || time.Since(txns.largeResultTime) < txnTimeout)
+	return (len(txns.unsent) == 0 || id < txns.unsent[0].Id) &&
+		(mayProxyWait || time.Since(txns.largeResultTime) < status.RequestTimeout)
 }
 
 func (s *txnStream) addTxn(session *Session, command []byte, results chan<- txnResult) (id uint64, err error) {
@@ -167,7 +166,7 @@ func (s *txnStream) runStream(session *Session) {
 		s.deliverResults(response.GetResults())
 	}
 	session.endSession(err)
-	s.failPending(convertError(session.Context, err))
+	s.failPending(ConvertError(session.Context, err))
 }
 
 func (s *txnStream) sendBatches(stream deltapb.Delta_ExecuteTxnsClient) {

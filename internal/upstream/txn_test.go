@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 func TestSentTxnTimesOutOnlyIfNoResultsCanDelayIt(t *testing.T) {
@@ -23,10 +23,12 @@ func TestSentTxnTimesOutOnlyIfNoResultsCanDelayIt(t *testing.T) {
 		resultBytes, resultCount int
 		expectedDuration         time.Duration
 	}{
-		"member":                    {&deltapb.ServerState{LeaderId: 1}, 0, 0, txnTimeout},
-		"member with small results": {&deltapb.ServerState{LeaderId: 1}, largeResultBytes, 10, 10*time.Second + txnTimeout},
-		"proxy":                     {&deltapb.ServerState{LeaderId: 1, HopCount: 1}, 0, 0, maxLinkDelay},
-		"proxy without leader":      {&deltapb.ServerState{HopCount: 1}, 0, 0, txnTimeout},
+		"member": {&deltapb.ServerState{LeaderId: 1}, 0, 0, status.RequestTimeout},
+		"member with small results": {
+			&deltapb.ServerState{LeaderId: 1}, largeResultBytes, 10, 10*time.Second + status.RequestTimeout,
+		},
+		"proxy":                {&deltapb.ServerState{LeaderId: 1, HopCount: 1}, 0, 0, maxLinkDelay},
+		"proxy without leader": {&deltapb.ServerState{HopCount: 1}, 0, 0, status.RequestTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -61,7 +63,7 @@ func TestSentTxnTimesOutIfProxyAnswersNoProbe(t *testing.T) {
 			}))
 		require.NoError(t, err)
 		defer connection.Close()
-		link, session := NewFailoverClient(Config{}), &Session{Context: t.Context(), connection: connection}
+		link, session := NewFailoverClient(Config{}), &Session{Context: t.Context(), Connection: connection}
 		session.txns = txnStream{maxUnsentBytes: minUnsentBytes, wake: make(chan struct{}, 1), pending: map[uint64]chan<- txnResult{}}
 		session.state.Store(&deltapb.ServerState{LeaderId: 1, HopCount: 1})
 		session.recordReceive()
@@ -74,7 +76,7 @@ func TestSentTxnTimesOutIfProxyAnswersNoProbe(t *testing.T) {
 		startTime := time.Now()
 		_, err = link.ExecuteTxn(t.Context(), nil)
 		require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
-		require.Equal(t, txnTimeout, time.Since(startTime))
+		require.Equal(t, status.RequestTimeout, time.Since(startTime))
 	})
 }
 
@@ -85,8 +87,8 @@ func TestSentTxnTimesOutIfProxyStopsAnsweringDuringBarrier(t *testing.T) {
 		earlierProbeDuration, laterProbeDuration time.Duration
 		txnDelay, expectedDuration               time.Duration
 	}{
-		"requests stop after an answer": {0, unanswered, 10 * time.Second, txnTimeout},
-		"first probe has expired":       {unanswered, unanswered, maxLinkDelay + 10*time.Second, txnTimeout},
+		"requests stop after an answer": {0, unanswered, 10 * time.Second, status.RequestTimeout},
+		"first probe has expired":       {unanswered, unanswered, maxLinkDelay + 10*time.Second, status.RequestTimeout},
 		"fast link":                     {0, 0, 10 * time.Second, maxLinkDelay},
 		"slow link":                     {2 * stallTimeout, 2 * stallTimeout, 10 * time.Second, maxLinkDelay},
 		"link becomes slow":             {0, 2 * stallTimeout, 10 * time.Second, maxLinkDelay},
@@ -108,7 +110,7 @@ func TestSentTxnTimesOutIfProxyStopsAnsweringDuringBarrier(t *testing.T) {
 					}))
 				require.NoError(t, err)
 				defer connection.Close()
-				link, session := NewFailoverClient(Config{}), &Session{Context: t.Context(), connection: connection}
+				link, session := NewFailoverClient(Config{}), &Session{Context: t.Context(), Connection: connection}
 				session.txns = txnStream{maxUnsentBytes: minUnsentBytes, wake: make(chan struct{}, 1), pending: map[uint64]chan<- txnResult{}}
 				session.state.Store(&deltapb.ServerState{LeaderId: 1, HopCount: 1})
 				link.current.Store(&sessionSlot{session: session})
@@ -163,19 +165,4 @@ func TestFullQueueAcceptsWriteOfAnotherClient(t *testing.T) {
 		require.False(t, isAccepted(1), "the expected failure did not occur: remove the skip, and the known issue")
 	})
 	t.Skip("expected failure: one client can fill the queue that all writes of a proxy share")
-}
-
-func TestScansOfOneClientLeaveCallSlotsForOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		link, ctx := NewFailoverClient(Config{}), admission.WithClient(t.Context(), admission.NewClient())
-		request := &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), Limit: 1, SortTarget: pb.RangeRequest_VALUE}
-		for range maxForwardedCallCount {
-			go func() { _, _ = link.ForwardUnary(ctx, pb.KV_Range_FullMethodName, request, true, 1<<10) }()
-		}
-		synctest.Wait()
-		otherContext, cancel := context.WithTimeout(admission.WithClient(t.Context(), admission.NewClient()), time.Millisecond)
-		defer cancel()
-		require.Error(t, link.acquireCallSlot(otherContext), "the expected failure did not occur: remove the skip, and the known issue")
-	})
-	t.Skip("expected failure: the expensive calls of one client take every slot, and the member serves them in arrival order")
 }

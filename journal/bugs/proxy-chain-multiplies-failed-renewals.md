@@ -1,4 +1,4 @@
-# Each proxy of a chain multiplies a failed renewal (open)
+# Each proxy of a chain multiplies a failed renewal
 
 **Found by** a developer, from a lead that nobody had reproduced.
 
@@ -19,4 +19,6 @@ The six runs say little: they lost leases before that fault too, 1 without the c
 
 Keeping a repeated renewal off the first connection has [lost leases before](proxy-chain-multiplies-renewals.md).
 
-**Test.** `TestChainOfProxiesAddsOneCopyOfFailedRenewalPerHop` in `internal/api` is the expected failure.
+**Fix.** Only the server that has the client's stream [repeats a renewal](../relay.md).
+
+**Test.** `TestChainOfProxiesAddsOneCopyOfFailedRenewalPerHop` in `internal/api`.

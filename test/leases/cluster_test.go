@@ -20,6 +20,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mirror"
 	"github.com/voskar-cloud/revstore/internal/proxy"
+	"github.com/voskar-cloud/revstore/internal/relay"
 	"github.com/voskar-cloud/revstore/internal/replica"
 	"github.com/voskar-cloud/revstore/internal/storage/segment"
 	"github.com/voskar-cloud/revstore/internal/upstream"
@@ -124,9 +125,9 @@ func (c *cluster) startMembers(names []string) {
 		}
 		config := c.newUpstreamConfig(member)
 		config.ClusterID = clusterID
-		peers, renewer := &upstream.PeerForwarder{Config: config}, upstream.NewMemberRenewer(config)
+		peers, renewer := &relay.PeerForwarder{Config: config}, relay.NewMemberRenewer(config)
 		c.startHost(member, api.Config{
-			Backend: member.replica, Member: member.replica, Forwarder: peers, FallbackRenewer: renewer,
+			Backend: member.replica, Member: member.replica, Forwarder: peers, Renewer: renewer,
 		}, member.replica.Run, func() {
 			peers.Close()
 			renewer.Close()
@@ -165,10 +166,10 @@ func (c *cluster) startProxy(name string, endpoints ...string) {
 		FS: memfs.New(0).NewProcessHandle(), Clock: clock.System{}, Directory: "/ranges", Logger: config.Logger,
 	})
 	require.NoError(c.t, err)
-	fallback := backend.NewFallbackRenewer()
+	renewer := backend.NewRenewer()
 	c.startHost(added, api.Config{
-		Backend: backend, Proxy: backend, Forwarder: backend, Renewer: backend.NewRenewer(), FallbackRenewer: fallback,
-	}, backend.Run, fallback.Close)
+		Backend: backend, Proxy: backend, Forwarder: backend, Renewer: renewer,
+	}, backend.Run, renewer.Close)
 }
 
 func (c *cluster) deliverMessages(outbox <-chan packet, senderID uint64, receiver *host) {

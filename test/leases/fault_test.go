@@ -59,7 +59,14 @@ var faults = []fault{
 		c.selectProxy(random).delayLinks(drawDuration(random, 50*time.Millisecond, 350*time.Millisecond))
 		return nil
 	}},
-	{"all links stall briefly", func(c *cluster, random *rand.Rand) []*host {
+	{"proxy has a growing delay", func(c *cluster, random *rand.Rand) []*host {
+		victim, maxDelay := c.selectProxy(random), drawDuration(random, 500*time.Millisecond, 1500*time.Millisecond)
+		for delay := time.Duration(0); delay < maxDelay; delay += 100 * time.Millisecond {
+			time.AfterFunc(2*delay, func() { victim.delayLinks(delay) })
+		}
+		return nil
+	}},
+	{"proxy links stall briefly", func(c *cluster, random *rand.Rand) []*host {
 		duration := drawDuration(random, 300*time.Millisecond, 1500*time.Millisecond)
 		for _, victim := range c.hosts[len(c.members):] {
 			victim.stallLinks(victim.endpoints, true, true)

@@ -37,7 +37,7 @@ const (
 	redundantProxyCount = 4
 )
 
-var leaseTTLSeconds = []int64{3, 5, guaranteedTTLSeconds}
+var leaseTTLSeconds = []int64{2, 3, 5, guaranteedTTLSeconds}
 
 // holder is a client that renews one lease of each of leaseTTLSeconds.
 type holder struct {
@@ -162,9 +162,10 @@ func TestRenewedLeasesSurviveFaults(t *testing.T) {
 	// With more processors, the workers of a proxy wait for a mutex, during which virtual time cannot advance.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+		injected := faults[seed%len(faults)]
+		t.Run(fmt.Sprint(injected.name, ",seed=", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				checkSurvival(t, faults[seed%len(faults)], rand.New(rand.NewPCG(uint64(seed), 0)))
+				checkSurvival(t, injected, rand.New(rand.NewPCG(uint64(seed), 0)))
 			})
 		})
 	}

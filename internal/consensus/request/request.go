@@ -3,11 +3,12 @@ package request
 
 import (
 	"errors"
-	"time"
+
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
-// Timeout is the time after which a pending request fails with ErrUnknownOutcome. It matches etcd's.
-const Timeout = 7 * time.Second
+// Timeout is the time after which a pending request fails with ErrUnknownOutcome.
+const Timeout = status.RequestTimeout
 
 var (
 	// ErrOverloaded reports that a request was refused before proposal, because too many are pending.

@@ -7,27 +7,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 )
-
-func TestCallsThatWaitForSlotsFailInTimeWithoutServer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		link, startTime := NewFailoverClient(Config{}), time.Now()
-		var calls errgroup.Group
-		for range 10 * maxForwardedCallCount {
-			calls.Go(func() error {
-				_, err := link.ForwardUnary(t.Context(), pb.KV_Range_FullMethodName, &pb.RangeRequest{}, true, 1<<20)
-				return err
-			})
-		}
-		require.Error(t, calls.Wait())
-		require.LessOrEqual(t, time.Since(startTime), txnTimeout)
-	})
-}
 
 func TestQueuedCallExpiresOnlyAfterOutageOfRetryPeriod(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -57,7 +40,7 @@ func TestQueuedCallExpiresAfterTimeoutOnStalledSession(t *testing.T) {
 		for _, isStalled := range []bool{false, true} {
 			for _, callErr := range []error{rpctypes.ErrGRPCTimeout, nil} {
 				session.liveness.isStalled.Store(isStalled)
-				require.Equal(t, callErr, link.runCall(t.Context(), true, func(*Session) error { return callErr }))
+				require.Equal(t, callErr, link.RunCall(t.Context(), true, func(*Session) error { return callErr }))
 				require.Equal(t, isStalled && callErr != nil, link.IsQueuedCallExpired(startTime))
 			}
 		}

@@ -1,4 +1,4 @@
-package upstream
+package relay
 
 import (
 	"context"
@@ -18,10 +18,12 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
 // slowResponseDuration is the time in which a fakeMember answers a read that it can serve.
-const slowResponseDuration = 3 * txnTimeout
+const slowResponseDuration = 3 * status.RequestTimeout
 
 // fakeMember always names a leader. While isQuorumLost is set, it confirms no barrier, and linearizable reads time out.
 type fakeMember struct {
@@ -41,7 +43,9 @@ func (m *fakeMember) Subscribe(stream deltapb.Delta_SubscribeServer) (err error)
 		if !m.isQuorumLost.Load() {
 			completedID = requestedID.Load()
 		}
-		err = stream.Send(&deltapb.SubscribeResponse{State: &deltapb.ServerState{ClusterId: 1, LeaderId: 1}, BarrierId: completedID})
+		err = stream.Send(
+			&deltapb.SubscribeResponse{State: &deltapb.ServerState{ClusterId: 1, LeaderId: 1}, BarrierId: completedID},
+		)
 	}
 	return err
 }
@@ -51,26 +55,29 @@ func (m *fakeMember) Range(_ context.Context, request *pb.RangeRequest) (*pb.Ran
 		return &pb.RangeResponse{Header: &pb.ResponseHeader{Revision: 1}}, nil // It precedes the loss of the quorum.
 	}
 	if m.isQuorumLost.Load() && !request.Serializable {
-		time.Sleep(txnTimeout)
+		time.Sleep(status.RequestTimeout)
 		return nil, rpctypes.ErrGRPCTimeout
 	}
 	time.Sleep(slowResponseDuration)
 	return &pb.RangeResponse{}, nil
 }
 
-// RangeStream sends one key, and ends after slowResponseDuration. With KeysOnly, its barrier precedes the loss of the quorum.
+// RangeStream sends one key, and ends after slowResponseDuration. With KeysOnly, its barrier precedes the loss of the
+// quorum.
 func (m *fakeMember) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
 	if m.isQuorumLost.Load() && !request.Serializable && !request.KeysOnly {
-		time.Sleep(txnTimeout)
+		time.Sleep(status.RequestTimeout)
 		return rpctypes.ErrGRPCTimeout
 	}
 	defer time.Sleep(slowResponseDuration)
-	return stream.Send(&pb.RangeStreamResponse{RangeResponse: &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Key: request.Key}}}})
+	return stream.Send(
+		&pb.RangeStreamResponse{RangeResponse: &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Key: request.Key}}}},
+	)
 }
 
-// runMovedRead calls read on a link whose connection breaks a second before txnTimeout.
+// runMovedRead calls read on a link whose connection breaks a second before status.RequestTimeout.
 func runMovedRead(
-	t *testing.T, isQuorumLost bool, read func(context.Context, *FailoverClient) error,
+	t *testing.T, isQuorumLost bool, read func(context.Context, *Forwarder) error,
 ) (duration time.Duration, err error) {
 	synctest.Test(t, func(t *testing.T) {
 		member, listener, server := &fakeMember{}, bufconn.Listen(1<<20), grpc.NewServer()
@@ -82,8 +89,9 @@ func runMovedRead(
 			time.Sleep(time.Minute) // The remaining goroutines wait for timers.
 		})
 		var connection atomic.Pointer[net.Conn]
-		link := NewFailoverClient(Config{
-			ListEndpoints: func() []url.URL { return []url.URL{{Host: "member"}} }, ClusterID: 1, Logger: slog.New(slog.DiscardHandler),
+		link := NewForwarder(upstream.Config{
+			ListEndpoints: func() []url.URL { return []url.URL{{Host: "member"}} }, ClusterID: 1,
+			Logger: slog.New(slog.DiscardHandler),
 			Dial: func(ctx context.Context, _ url.URL) (net.Conn, error) {
 				dialed, err := listener.DialContext(ctx)
 				connection.CompareAndSwap(nil, &dialed)
@@ -93,7 +101,7 @@ func runMovedRead(
 		go func() { _ = link.Run(t.Context()) }()
 		time.Sleep(time.Minute)
 		member.isQuorumLost.Store(isQuorumLost)
-		time.AfterFunc(txnTimeout-time.Second, func() { _ = (*connection.Load()).Close() })
+		time.AfterFunc(status.RequestTimeout-time.Second, func() { _ = (*connection.Load()).Close() })
 		startTime := time.Now()
 		err = read(t.Context(), link)
 		duration = time.Since(startTime)
@@ -101,24 +109,26 @@ func runMovedRead(
 	return duration, err
 }
 
-func newForwardedRange(isSerializable bool) func(context.Context, *FailoverClient) error {
-	return func(ctx context.Context, link *FailoverClient) error {
-		_, err := link.ForwardUnary(ctx, pb.KV_Range_FullMethodName, &pb.RangeRequest{Serializable: isSerializable}, true, 1<<20)
+func newForwardedRange(isSerializable bool) func(context.Context, *Forwarder) error {
+	return func(ctx context.Context, link *Forwarder) error {
+		_, err := link.ForwardUnary(
+			ctx, pb.KV_Range_FullMethodName, &pb.RangeRequest{Serializable: isSerializable}, true, 1<<20,
+		)
 		return err
 	}
 }
 
 func TestMovedLinearizableReadKeepsItsTimeout(t *testing.T) {
-	for name, read := range map[string]func(context.Context, *FailoverClient) error{
+	for name, read := range map[string]func(context.Context, *Forwarder) error{
 		"Range": newForwardedRange(false),
-		"RangeStream": func(ctx context.Context, link *FailoverClient) error {
+		"RangeStream": func(ctx context.Context, link *Forwarder) error {
 			_, err := link.ScanRange(ctx, &pb.RangeRequest{}, nil)
 			return err
 		},
 	} {
 		duration, err := runMovedRead(t, true, read)
 		require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout, name)
-		require.Equal(t, txnTimeout, duration, name)
+		require.Equal(t, status.RequestTimeout, duration, name)
 	}
 }
 
@@ -131,8 +141,8 @@ func TestMovedReadWaitsBeyondTimeoutForSlowResponse(t *testing.T) {
 	}
 }
 
-func newRangeScan(isKeysOnly bool) func(context.Context, *FailoverClient) error {
-	return func(ctx context.Context, link *FailoverClient) error {
+func newRangeScan(isKeysOnly bool) func(context.Context, *Forwarder) error {
+	return func(ctx context.Context, link *Forwarder) error {
 		request := &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), KeysOnly: isKeysOnly}
 		_, err := link.ScanRange(ctx, request, func([]*mvccpb.KeyValue) error { return nil })
 		return err
@@ -142,7 +152,7 @@ func newRangeScan(isKeysOnly bool) func(context.Context, *FailoverClient) error 
 func TestRangeStreamMovedAfterItsCountKeepsItsTimeout(t *testing.T) {
 	duration, err := runMovedRead(t, true, newRangeScan(false))
 	require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
-	require.Equal(t, txnTimeout, duration)
+	require.Equal(t, status.RequestTimeout, duration)
 }
 
 func TestMovedRangeStreamNeedsNoQuorumAfterItsFirstKeys(t *testing.T) {

@@ -1,4 +1,4 @@
-package upstream
+package relay
 
 import (
 	"bytes"
@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
 // A follower of etcd keeps waiting for a silent leader after the next election, so a renewal is repeated with a timeout
@@ -29,7 +30,8 @@ const (
 	maxEtcdRenewalTimeout = 4 * time.Second
 )
 
-// etcdNoLeaderTimeout is how long etcd keeps a stream that requires a leader without one. It refuses a new stream at once.
+// etcdNoLeaderTimeout is how long etcd keeps a stream that requires a leader without one. It refuses a new stream at
+// once.
 const etcdNoLeaderTimeout = 3 * time.Second
 
 // renewalStallTimeout bounds the wait for each response of a call after the first.
@@ -39,12 +41,13 @@ const renewalStallTimeout = 500 * time.Millisecond
 // further expired leases need no timeout each.
 const expiryCheckPeriod = 30 * time.Second
 
-// errUnconfirmedLeaseLoss reports a TTL of 0 that no read barrier has preceded. A deposed leader of etcd answers until it
-// steps down, and lacks the leases that its successor has granted.
+// errUnconfirmedLeaseLoss reports a TTL of 0 that no read barrier has preceded. A deposed leader of etcd answers until
+// it steps down, and lacks the leases that its successor has granted.
 var errUnconfirmedLeaseLoss = errors.New("etcd has answered a renewal with TTL 0 without a read barrier")
 
-// forwardRenewals sends the renewals of client in one call, once client has half-closed. No stream is then bound to a member of
-// etcd that can go silent, and a cutover can attribute every long-lived renewal stream of etcd to a direct client.
+// forwardRenewals sends the renewals of client in one call, once client has half-closed. No stream is then bound to a
+// member of etcd that can go silent, and a cutover can attribute every long-lived renewal stream of etcd to a direct
+// client.
 func (e *Etcd) forwardRenewals(ctx context.Context, client grpc.ServerStream) error {
 	var leaseIDs []int64
 	var request pb.LeaseKeepAliveRequest
@@ -66,8 +69,11 @@ func (e *Etcd) forwardRenewals(ctx context.Context, client grpc.ServerStream) er
 	return nil
 }
 
-// forwardRenewalBatch passes the responses of one call to client until it ends or stalls. Without an error, there is at least one.
-func (e *Etcd) forwardRenewalBatch(ctx context.Context, leaseIDs []int64, client grpc.ServerStream, needsBarrier bool) (responseCount int, err error) {
+// forwardRenewalBatch passes the responses of one call to client until it ends or stalls. Without an error, there is at
+// least one.
+func (e *Etcd) forwardRenewalBatch(
+	ctx context.Context, leaseIDs []int64, client grpc.ServerStream, needsBarrier bool,
+) (responseCount int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var requests bytes.Buffer
@@ -104,9 +110,11 @@ type renewalResult struct {
 	stream   *http.Response
 }
 
-// renewLease returns the first call that answers one of the framed requests, and lasts until ctx ends. It starts with the
-// member that has answered last.
-func (e *Etcd) renewLease(ctx context.Context, firstLeaseID int64, requests []byte, needsBarrier bool) (renewalResult, error) {
+// renewLease returns the first call that answers one of the framed requests, and lasts until ctx ends. It starts with
+// the member that has answered last.
+func (e *Etcd) renewLease(
+	ctx context.Context, firstLeaseID int64, requests []byte, needsBarrier bool,
+) (renewalResult, error) {
 	endpoints := e.shuffleEndpoints()
 	if preferred := e.renewalEndpoint.Load(); preferred != nil {
 		index := max(0, slices.Index(endpoints, *preferred))
@@ -119,7 +127,9 @@ func (e *Etcd) renewLease(ctx context.Context, firstLeaseID int64, requests []by
 	}
 	for timeout, startTime := minEtcdRenewalTimeout, time.Now(); ; {
 		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
-		result, err := hedgeCall(attemptCtx, endpoints, func(hedgeCtx context.Context, endpoint url.URL) (renewalResult, error) {
+		result, err := hedgeCall(attemptCtx, endpoints, func(
+			hedgeCtx context.Context, endpoint url.URL,
+		) (renewalResult, error) {
 			callCtx, cancelCall := context.WithCancel(ctx)
 			defer context.AfterFunc(hedgeCtx, cancelCall)()
 			if needsBarrier {
@@ -141,7 +151,7 @@ func (e *Etcd) renewLease(ctx context.Context, firstLeaseID int64, requests []by
 			}
 			timeout *= 2
 		case errors.Is(err, rpctypes.ErrGRPCNoLeader) && time.Since(startTime) < etcdNoLeaderTimeout:
-			time.Sleep(attemptInterval)
+			time.Sleep(upstream.AttemptInterval)
 		case isStatus:
 			return result, err
 		default:
@@ -150,8 +160,8 @@ func (e *Etcd) renewLease(ctx context.Context, firstLeaseID int64, requests []by
 	}
 }
 
-// confirmExpiry has a response only if the lease is past its deadline. etcd answers the renewal of such a lease after its
-// revocation, which an alarm prevents.
+// confirmExpiry has a response only if the lease is past its deadline. etcd answers the renewal of such a lease after
+// its revocation, which an alarm prevents.
 func (e *Etcd) confirmExpiry(ctx context.Context, endpoints []url.URL, leaseID int64) (renewalResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, renewalStallTimeout)
 	defer cancel()
@@ -159,7 +169,9 @@ func (e *Etcd) confirmExpiry(ctx context.Context, endpoints []url.URL, leaseID i
 		if err = e.waitForReadIndex(ctx, endpoint); err != nil {
 			return result, err
 		}
-		stream, err := e.startUnaryCall(ctx, endpoint, pb.Lease_LeaseTimeToLive_FullMethodName, &pb.LeaseTimeToLiveRequest{ID: leaseID})
+		stream, err := e.startUnaryCall(
+			ctx, endpoint, pb.Lease_LeaseTimeToLive_FullMethodName, &pb.LeaseTimeToLiveRequest{ID: leaseID},
+		)
 		if err != nil {
 			return result, err
 		}
@@ -174,16 +186,22 @@ func (e *Etcd) confirmExpiry(ctx context.Context, endpoints []url.URL, leaseID i
 	})
 }
 
-func (e *Etcd) startUnaryCall(ctx context.Context, endpoint url.URL, method string, request proto.Message) (*http.Response, error) {
+func (e *Etcd) startUnaryCall(
+	ctx context.Context, endpoint url.URL, method string, request proto.Message,
+) (*http.Response, error) {
 	encoded, _ := proto.Marshal(request) // It cannot fail.
 	return e.relay.startCall(ctx, endpoint, method, func(body *io.PipeWriter) {
-		_ = body.CloseWithError(grpcserver.WriteRawMessage(body, mem.BufferSlice{mem.SliceBuffer(encoded)})) // It never fails.
+		_ = body.CloseWithError(
+			grpcserver.WriteRawMessage(body, mem.BufferSlice{mem.SliceBuffer(encoded)}),
+		) // It never fails.
 	})
 }
 
 // waitForReadIndex returns nil once the member at endpoint has applied every lease grant that preceded the call.
 func (e *Etcd) waitForReadIndex(ctx context.Context, endpoint url.URL) error {
-	stream, err := e.startUnaryCall(ctx, endpoint, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte{0}, CountOnly: true})
+	stream, err := e.startUnaryCall(
+		ctx, endpoint, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte{0}, CountOnly: true},
+	)
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package upstream
+package reads
 
 import (
 	"cmp"
@@ -11,73 +11,58 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
-	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
-// ReadEvents calls that method of the Delta service.
-func (l *FailoverClient) ReadEvents(
-	ctx context.Context, request *deltapb.ReadEventsRequest,
-) (response *deltapb.ReadEventsResponse, err error) {
-	err = l.runCall(ctx, true, func(session *Session) (err error) {
-		response, err = session.ReadEvents(ctx, request)
-		return err
-	})
-	return response, err
-}
+// Scanner reads ranges of any size through a FailoverClient.
+type Scanner struct{ *upstream.FailoverClient }
 
 // ScanRange calls RangeStream, passes the keys of each chunk to visit, and returns the other fields of the response. If
 // the server fails, it continues on another at the same revision.
-func (l *FailoverClient) ScanRange(
+func (s Scanner) ScanRange(
 	ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error,
 ) (*pb.RangeResponse, error) {
-	return l.scanRangeInOrder(ctx, request, status.ReadOrder{RecordRevision: func(int64) {}}, visit)
+	return s.ScanRangeInOrder(ctx, request, Order{Mark: new(HighWaterMark)}, visit)
 }
 
-// scanRangeInOrder is ScanRange with the constraints of order.
-func (l *FailoverClient) scanRangeInOrder(
-	ctx context.Context, request *pb.RangeRequest, order status.ReadOrder, visit func([]*mvccpb.KeyValue) error,
+// ScanRangeInOrder is ScanRange with the constraints of order.
+func (s Scanner) ScanRangeInOrder(
+	ctx context.Context, request *pb.RangeRequest, order Order, visit func([]*mvccpb.KeyValue) error,
 ) (*pb.RangeResponse, error) {
 	if request.Revision > 0 {
-		return l.countAndScan(ctx, request, order, visit)
+		return s.countAndScan(ctx, request, order, visit)
 	}
 	// The caller has named no revision, so a compaction between the two calls must not fail its read.
 	ctx = rpcmeta.AllowHistory(ctx)
 	for attemptCount, hasVisited := 1, false; ; attemptCount++ {
-		summary, err := l.countAndScan(ctx, request, order, func(versions []*mvccpb.KeyValue) error {
+		summary, err := s.countAndScan(ctx, request, order, func(versions []*mvccpb.KeyValue) error {
 			hasVisited = true
 			return visit(versions)
 		})
 		if hasVisited || !errors.Is(err, rpctypes.ErrGRPCCompacted) {
 			return summary, err
 		}
-		if attemptCount == maxCallAttempts {
+		if attemptCount == upstream.MaxCallAttempts {
 			// The revision follows the keys, too late for a comparison with order.MinRevision.
-			summary, err = l.scanCurrentRange(ctx, copyAsLinearizableRead(request), visit)
-			order.RecordRevision(summary.GetHeader().GetRevision())
+			summary, err = s.scanCurrentRange(ctx, CopyAsLinearizable(request), visit)
+			order.Mark.RecordRevision(summary.GetHeader().GetRevision())
 			return summary, err
 		}
 	}
 }
 
-func copyAsLinearizableRead(request *pb.RangeRequest) *pb.RangeRequest {
-	copied := proto.CloneOf(request)
-	copied.Serializable = false
-	return copied
-}
-
 // scanCurrentRange is ScanRange in one call, whose server selects the revision. It cannot continue on another server.
-func (l *FailoverClient) scanCurrentRange(
+func (s Scanner) scanCurrentRange(
 	ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error,
 ) (*pb.RangeResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var summary *pb.RangeResponse
 	var scanError error
-	err := l.runCall(ctx, true, func(session *Session) error {
-		stream, err := pb.NewKVClient(session.connection).RangeStream(ctx, request)
+	err := s.RunCall(ctx, true, func(session *upstream.Session) error {
+		stream, err := pb.NewKVClient(session.Connection).RangeStream(ctx, request)
 		for err == nil && summary.GetHeader() == nil {
 			var chunk *pb.RangeStreamResponse
 			chunk, err = stream.Recv()
@@ -90,59 +75,59 @@ func (l *FailoverClient) scanCurrentRange(
 		if summary == nil {
 			return err
 		}
-		scanError = convertError(ctx, err) // Another attempt would repeat keys.
+		scanError = upstream.ConvertError(ctx, err) // Another attempt would repeat keys.
 		return nil
 	})
 	return summary, cmp.Or(err, scanError)
 }
 
-func (l *FailoverClient) countAndScan(
-	ctx context.Context, request *pb.RangeRequest, order status.ReadOrder, visit func([]*mvccpb.KeyValue) error,
+func (s Scanner) countAndScan(
+	ctx context.Context, request *pb.RangeRequest, order Order, visit func([]*mvccpb.KeyValue) error,
 ) (*pb.RangeResponse, error) {
 	// A stream names its revision only at its end, which is too late for a resumption.
 	countRequest := &pb.RangeRequest{
-		Key: request.Key, RangeEnd: request.RangeEnd, Revision: request.Revision, Serializable: request.Serializable, CountOnly: true,
+		Key: request.Key, RangeEnd: request.RangeEnd, Revision: request.Revision, Serializable: request.Serializable,
+		CountOnly: true,
 	}
 	var summary *pb.RangeResponse
-	err := l.runUnaryCall(ctx, countRequest, true, func(ctx context.Context, session *Session) (err error) {
-		summary, err = pb.NewKVClient(session.connection).Range(ctx, countRequest)
-		return err
+	err := RunInOrder(order, countRequest, func(attempt *pb.RangeRequest) (int64, error) {
+		countRequest = attempt
+		err := s.RunUnaryCall(ctx, attempt, true, func(ctx context.Context, session *upstream.Session) (err error) {
+			summary, err = pb.NewKVClient(session.Connection).Range(ctx, attempt)
+			return err
+		})
+		return summary.GetHeader().GetRevision(), err
 	})
-	isServerBehind := err == nil && summary.Header.Revision < order.MinRevision ||
-		errors.Is(err, rpctypes.ErrGRPCFutureRev) && request.Revision <= order.MinRevision
-	if request.Serializable && isServerBehind {
-		return l.countAndScan(ctx, copyAsLinearizableRead(request), order, visit)
-	}
 	if err != nil {
 		return nil, err
 	}
-	order.RecordRevision(summary.Header.Revision)
 	summary.More = !request.CountOnly && request.Limit > 0 && request.Limit < summary.Count
 	remaining := proto.CloneOf(request)
 	remaining.Revision = cmp.Or(max(request.Revision, 0), summary.Header.Revision)
-	err = l.scanRemainingKeys(ctx, remaining, visit)
-	if remaining.Serializable && errors.Is(err, rpctypes.ErrGRPCFutureRev) {
-		// This link, or that of an upstream proxy, has moved to a member that has not applied the revision yet.
-		remaining.Serializable = false
-		err = l.scanRemainingKeys(ctx, remaining, visit)
-	}
-	return summary, err
+	remaining.Serializable = countRequest.Serializable
+	// The session, or that of an upstream proxy, can move to a member that has not applied the revision yet.
+	order = Order{Mark: new(HighWaterMark), KnownRevision: remaining.Revision}
+	return summary, RunInOrder(order, remaining, func(attempt *pb.RangeRequest) (int64, error) {
+		return 0, s.scanRemainingKeys(ctx, attempt, visit)
+	})
 }
 
-// scanRemainingKeys is runCall for scanRange. Consecutive attempts of a linearizable read share the timeout of
-// runUnaryCall until one receives keys. That attempt has passed its barrier, and needs no quorum to finish.
-func (l *FailoverClient) scanRemainingKeys(
+// scanRemainingKeys is RunCall for scanRange. Consecutive attempts of a linearizable read share the timeout of
+// RunUnaryCall until one receives keys. That attempt has passed its barrier, and needs no quorum to finish.
+func (s Scanner) scanRemainingKeys(
 	ctx context.Context, remaining *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error,
 ) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	isTimerRunning, stopTimer := false, func() {}
 	defer func() { stopTimer() }()
-	return l.runCall(ctx, true, func(session *Session) error {
+	return s.RunCall(ctx, true, func(session *upstream.Session) error {
 		if !isTimerRunning && !remaining.Serializable {
-			isTimerRunning, stopTimer = true, l.startReadTimer(cancel)
+			isTimerRunning, stopTimer = true, s.StartReadTimer(cancel)
 		}
-		return convertReadTimeout(ctx, session.scanRange(ctx, remaining, func(versions []*mvccpb.KeyValue) error {
+		return upstream.ConvertReadTimeout(ctx, scanRange(ctx, session, remaining, func(
+			versions []*mvccpb.KeyValue,
+		) error {
 			stopTimer()
 			isTimerRunning = false
 			return visit(versions)
@@ -151,10 +136,12 @@ func (l *FailoverClient) scanRemainingKeys(
 }
 
 // scanRange removes the visited keys from remaining.
-func (s *Session) scanRange(ctx context.Context, remaining *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error) error {
+func scanRange(
+	ctx context.Context, session *upstream.Session, remaining *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := pb.NewKVClient(s.connection).RangeStream(ctx, remaining)
+	stream, err := pb.NewKVClient(session.Connection).RangeStream(ctx, remaining)
 	var nextChunk func() (*pb.RangeStreamResponse, error)
 	if err == nil {
 		nextChunk = startReceive(stream)

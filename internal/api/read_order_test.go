@@ -17,6 +17,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/relay/reads"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
@@ -26,7 +27,9 @@ type staleForwarder struct {
 	serializableRevision atomic.Int64
 }
 
-func (f *staleForwarder) ForwardUnary(_ context.Context, _ string, request any, _ bool, _ int) (mem.BufferSlice, error) {
+func (f *staleForwarder) ForwardUnary(
+	_ context.Context, _ string, request any, _ bool, _ int,
+) (mem.BufferSlice, error) {
 	header := &pb.ResponseHeader{Revision: upstreamRevision}
 	if request.(*pb.RangeRequest).Serializable {
 		header.Revision = f.serializableRevision.Load()
@@ -76,7 +79,8 @@ func TestProxyDoesNotReportReturnedRevisionAsFuture(t *testing.T) {
 type staleRelay struct {
 	// serializableRevision, unless it is zero, is the revision of the state that serializable reads see.
 	serializableRevision atomic.Int64
-	// isCountCurrent exempts Range from serializableRevision, as if an upstream proxy changed its member after each count.
+	// isCountCurrent exempts Range from serializableRevision, as if an upstream proxy changed its member after each
+	// count.
 	isCountCurrent atomic.Bool
 	failsStreams   atomic.Bool
 	lastRequest    atomic.Pointer[pb.RangeRequest]
@@ -136,8 +140,12 @@ func TestSerializableRangeStreamOfProxyDoesNotGoBackWithItsMember(t *testing.T) 
 			_, err := proxy.readSerializableStream(0)
 			require.ErrorIs(t, err, rpctypes.ErrGRPCRequestTooManyRequests)
 		},
-		"local store":              func(t *testing.T, proxy *testServer, _ *staleRelay) { putVersions(t, proxy) },
-		"count of the same stream": func(_ *testing.T, _ *testServer, relay *staleRelay) { relay.isCountCurrent.Store(true) },
+		"local store": func(t *testing.T, proxy *testServer, _ *staleRelay) { putVersions(t, proxy) },
+		"count of the same stream": func(
+			_ *testing.T, _ *testServer, relay *staleRelay,
+		) {
+			relay.isCountCurrent.Store(true)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			member, relay := startTestServer(t, api.Config{}), &staleRelay{}
@@ -163,7 +171,9 @@ func TestSerializableRangeStreamOfProxyDoesNotGoBackWithItsMember(t *testing.T) 
 // writeForwarder is a staleForwarder that answers writes at upstreamRevision.
 type writeForwarder struct{ staleForwarder }
 
-func (f *writeForwarder) ForwardUnary(ctx context.Context, method string, request any, isIdempotent bool, maxBytes int) (mem.BufferSlice, error) {
+func (f *writeForwarder) ForwardUnary(
+	ctx context.Context, method string, request any, isIdempotent bool, maxBytes int,
+) (mem.BufferSlice, error) {
 	var response proto.Message = &pb.PutResponse{Header: &pb.ResponseHeader{Revision: upstreamRevision}}
 	switch request.(type) {
 	case *pb.RangeRequest:
@@ -186,7 +196,9 @@ func (f *writeForwarder) ForwardStream(method string, client grpc.ServerStream) 
 func TestSerializableReadOfProxyIsNotOlderThanItsWritesAndLinearizableReads(t *testing.T) {
 	key := []byte("a")
 	deletion := &pb.DeleteRangeRequest{Key: key, RangeEnd: []byte("b")}
-	txn := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: deletion}}}}
+	txn := &pb.TxnRequest{
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: deletion}}},
+	}
 	for name, call := range map[string]struct {
 		method  string
 		request proto.Message
@@ -212,5 +224,17 @@ func TestSerializableReadOfProxyIsNotOlderThanItsWritesAndLinearizableReads(t *t
 			require.NoError(t, proxy.connection.Invoke(proxy.ctx, call.method, call.request, &emptypb.Empty{}))
 			require.EqualValues(t, upstreamRevision, readRevision())
 		})
+	}
+}
+
+func TestSerializableReadsOfReopenedMemberDoNotGoBack(t *testing.T) {
+	peer, returnedRevisions := &staleForwarder{}, &reads.HighWaterMark{}
+	for _, step := range []struct{ peerRevision, expectedRevision int64 }{{50, 50}, {50, 50}, {49, upstreamRevision}} {
+		member := startTestServer(t, api.Config{Forwarder: peer, ReturnedRevisions: returnedRevisions})
+		member.setServing(false)
+		peer.serializableRevision.Store(step.peerRevision)
+		response, err := member.kv.Range(member.ctx, &pb.RangeRequest{Key: []byte("a"), Serializable: true})
+		require.NoError(t, err)
+		require.Equal(t, step.expectedRevision, response.Header.Revision)
 	}
 }

@@ -1,4 +1,4 @@
-package upstream_test
+package relay_test
 
 import (
 	"context"
@@ -18,7 +18,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/voskar-cloud/revstore/internal/upstream"
+	"github.com/voskar-cloud/revstore/internal/relay"
 )
 
 // renewalBurst is a client's stream that renews the lease ids from 1 to leaseCount, and then closes drained.
@@ -85,14 +85,20 @@ func TestQueuedRenewalsShareCallsToEtcd(t *testing.T) {
 	for name, maxResponseCount := range map[string]int{"Responsive": 2 * leaseCount, "StallsInBatch": leaseCount / 3} {
 		t.Run(name, func(t *testing.T) {
 			client := &renewalBurst{t: t, leaseCount: leaseCount, drained: make(chan struct{})}
-			leases, server := &stallingLeaseServer{started: client.drained, maxResponseCount: maxResponseCount}, grpc.NewServer()
+			leases, server := &stallingLeaseServer{
+				started: client.drained, maxResponseCount: maxResponseCount,
+			}, grpc.NewServer()
 			pb.RegisterLeaseServer(server, leases)
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(t, err)
 			go func() { _ = server.Serve(listener) }()
 			defer server.Stop()
-			etcd := &upstream.Etcd{
-				GetEndpoints: func() []byte { return []byte("http://" + listener.Addr().String()) }, GetTLSConfig: func() *tls.Config { return nil },
+			etcd := &relay.Etcd{
+				GetEndpoints: func() []byte {
+					return []byte(
+						"http://" + listener.Addr().String(),
+					)
+				}, GetTLSConfig: func() *tls.Config { return nil },
 			}
 			require.NoError(t, etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, client))
 			require.EqualValues(t, leaseCount, client.renewedCount)
@@ -105,7 +111,9 @@ func TestRenewalOutlastsElectionOfEtcd(t *testing.T) {
 	for refusalCount, expectedErr := range map[int64]error{1: nil, math.MaxInt64: rpctypes.ErrGRPCNoLeader} {
 		client := &renewalBurst{t: t, leaseCount: 1, drained: make(chan struct{})}
 		var callCount atomic.Int64
-		server := grpc.NewServer(grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		server := grpc.NewServer(grpc.StreamInterceptor(func(
+			server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler,
+		) error {
 			if callCount.Add(1) <= refusalCount {
 				return rpctypes.ErrGRPCNoLeader
 			}
@@ -116,8 +124,12 @@ func TestRenewalOutlastsElectionOfEtcd(t *testing.T) {
 		require.NoError(t, err)
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
-		etcd := &upstream.Etcd{
-			GetEndpoints: func() []byte { return []byte("http://" + listener.Addr().String()) }, GetTLSConfig: func() *tls.Config { return nil },
+		etcd := &relay.Etcd{
+			GetEndpoints: func() []byte {
+				return []byte(
+					"http://" + listener.Addr().String(),
+				)
+			}, GetTLSConfig: func() *tls.Config { return nil },
 		}
 		require.ErrorIs(t, etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, client), expectedErr)
 	}
@@ -134,7 +146,9 @@ type deposedLeader struct {
 	blockedCount atomic.Int64
 }
 
-func (s *deposedLeader) LeaseTimeToLive(_ context.Context, request *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
+func (s *deposedLeader) LeaseTimeToLive(
+	_ context.Context, request *pb.LeaseTimeToLiveRequest,
+) (*pb.LeaseTimeToLiveResponse, error) {
 	if request.ID == s.expiredLeaseID {
 		return &pb.LeaseTimeToLiveResponse{TTL: -1}, nil
 	}
@@ -175,8 +189,11 @@ func TestFurtherExpiredLeasesOfFencedEtcdNeedNoTimeout(t *testing.T) {
 	etcd := startDeposedLeader(t, leader)
 	// A loaded machine can make a query of the remaining time exceed its timeout.
 	require.Eventually(t, func() bool {
-		client, blockedCount := &renewalBurst{t: t, leaseCount: 1, drained: make(chan struct{})}, leader.blockedCount.Load()
-		return etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, client) == nil && len(client.notFoundIDs) == 1 && leader.blockedCount.Load() == blockedCount
+		client, blockedCount := &renewalBurst{
+			t: t, leaseCount: 1, drained: make(chan struct{}),
+		}, leader.blockedCount.Load()
+		return etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, client) == nil &&
+			len(client.notFoundIDs) == 1 && leader.blockedCount.Load() == blockedCount
 	}, time.Minute, time.Millisecond)
 }
 
@@ -189,7 +206,7 @@ func TestLeaseOfFencedEtcdIsReportedMissingOnlyAfterItsRevocation(t *testing.T) 
 	}
 }
 
-func startDeposedLeader(t *testing.T, leader *deposedLeader) *upstream.Etcd {
+func startDeposedLeader(t *testing.T, leader *deposedLeader) *relay.Etcd {
 	server := grpc.NewServer()
 	pb.RegisterLeaseServer(server, leader)
 	pb.RegisterKVServer(server, leader)
@@ -197,8 +214,12 @@ func startDeposedLeader(t *testing.T, leader *deposedLeader) *upstream.Etcd {
 	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
-	return &upstream.Etcd{
-		GetEndpoints: func() []byte { return []byte("http://" + listener.Addr().String()) }, GetTLSConfig: func() *tls.Config { return nil },
+	return &relay.Etcd{
+		GetEndpoints: func() []byte {
+			return []byte(
+				"http://" + listener.Addr().String(),
+			)
+		}, GetTLSConfig: func() *tls.Config { return nil },
 	}
 }
 

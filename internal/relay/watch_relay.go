@@ -1,4 +1,4 @@
-package upstream
+package relay
 
 import (
 	"cmp"
@@ -18,6 +18,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
 // relayPartBytes is the size of the parts in which a response is passed on.
@@ -37,10 +38,12 @@ type endpointKey struct{}
 // buffers for a client that does not read.
 func newWatchRelay(windowBytes int, dial func(ctx context.Context, endpoint url.URL) (net.Conn, error)) *watchRelay {
 	transport := &http.Transport{
-		Protocols: new(http.Protocols), DisableCompression: true, IdleConnTimeout: standbyIdleTimeout,
-		HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: windowBytes, SendPingTimeout: etcdPingInterval, PingTimeout: etcdPingTimeout},
+		Protocols: new(http.Protocols), DisableCompression: true, IdleConnTimeout: peerIdleTimeout,
+		HTTP2: &http.HTTP2Config{
+			MaxReceiveBufferPerStream: windowBytes, SendPingTimeout: etcdPingInterval, PingTimeout: etcdPingTimeout,
+		},
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+			ctx, cancel := context.WithTimeout(ctx, upstream.ConnectTimeout)
 			defer cancel()
 			return dial(ctx, ctx.Value(endpointKey{}).(url.URL))
 		},
@@ -50,11 +53,16 @@ func newWatchRelay(windowBytes int, dial func(ctx context.Context, endpoint url.
 }
 
 // relayWatch repeats the call of client, with the outgoing metadata of ctx, on the first of endpoints that answers.
-func (r *watchRelay) relayWatch(ctx context.Context, endpoints []url.URL, method string, client grpc.ServerStream) error {
+func (r *watchRelay) relayWatch(
+	ctx context.Context, endpoints []url.URL, method string, client grpc.ServerStream,
+) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	sendRequests := func(body *io.PipeWriter) {
-		err := copyMessages(func(message any) error { return grpcserver.WriteRawMessage(body, message.(mem.BufferSlice)) }, client.RecvMsg)
+		err := copyMessages(
+			func(message any) error { return grpcserver.WriteRawMessage(body, message.(mem.BufferSlice)) },
+			client.RecvMsg,
+		)
 		if errors.Is(err, io.EOF) {
 			_ = body.Close() // It never fails.
 		} else if !errors.Is(err, io.ErrClosedPipe) {
@@ -82,8 +90,8 @@ func (r *watchRelay) relayWatch(ctx context.Context, endpoints []url.URL, method
 	return grpcstatus.Errorf(codes.Unavailable, "revstore: forward the watch stream: %v", err)
 }
 
-// selectEndpoint returns the first of endpoints that answers a probe. A connection alone proves nothing, because the kernel
-// accepts it for a paused server.
+// selectEndpoint returns the first of endpoints that answers a probe. A connection alone proves nothing, because the
+// kernel accepts it for a paused server.
 func (r *watchRelay) selectEndpoint(ctx context.Context, endpoints []url.URL) (selected url.URL, err error) {
 	if len(endpoints) == 1 {
 		return endpoints[0], nil
@@ -108,7 +116,9 @@ func (r *watchRelay) probeEndpoint(ctx context.Context, endpoint url.URL) error 
 }
 
 // startCall runs sendRequests on a new goroutine.
-func (r *watchRelay) startCall(ctx context.Context, endpoint url.URL, method string, sendRequests func(*io.PipeWriter)) (*http.Response, error) {
+func (r *watchRelay) startCall(
+	ctx context.Context, endpoint url.URL, method string, sendRequests func(*io.PipeWriter),
+) (*http.Response, error) {
 	request, bodyWriter := grpcserver.NewRawCall(ctx, cmp.Or(endpoint.Host, "localhost"), method)
 	go sendRequests(bodyWriter)
 	return r.transport.RoundTrip(request.WithContext(context.WithValue(ctx, endpointKey{}, endpoint)))

@@ -1,4 +1,4 @@
-package upstream
+package relay
 
 import (
 	"context"
@@ -19,12 +19,12 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/peer"
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/upstream"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
@@ -41,14 +41,17 @@ const (
 // call once: by default, clientv3 repeats even a write after Canceled or DeadlineExceeded.
 func DialEtcd(endpoints []string, tlsConfig *tls.Config, options ...grpc.DialOption) (*clientv3.Client, error) {
 	return clientv3.New(clientv3.Config{
-		Endpoints: endpoints, TLS: tlsConfig, Logger: zap.NewNop(), DialKeepAliveTime: etcdPingInterval, DialKeepAliveTimeout: etcdPingTimeout,
-		MaxUnaryRetries: 1,
+		Endpoints: endpoints, TLS: tlsConfig, Logger: zap.NewNop(), DialKeepAliveTime: etcdPingInterval,
+		DialKeepAliveTimeout: etcdPingTimeout,
+		MaxUnaryRetries:      1,
 		DialOptions: append([]grpc.DialOption{
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.ForceCodecV2(wire.Codec{})),
 			grpc.WithConnectParams(grpc.ConnectParams{
-				Backoff: backoff.Config{BaseDelay: etcdConnectInterval, Multiplier: 1, MaxDelay: etcdConnectInterval}, MinConnectTimeout: etcdPingTimeout,
+				Backoff:           backoff.Config{BaseDelay: etcdConnectInterval, Multiplier: 1, MaxDelay: etcdConnectInterval},
+				MinConnectTimeout: etcdPingTimeout,
 			}),
-			grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithStaticConnWindowSize(connectionWindowBytes),
+			grpc.WithStaticStreamWindowSize(upstream.StreamWindowBytes),
+			grpc.WithStaticConnWindowSize(upstream.ConnectionWindowBytes),
 			// After the cutover, this ends the attempts to reconnect.
 			grpc.WithIdleTimeout(time.Minute),
 		}, options...),
@@ -64,7 +67,7 @@ type Etcd struct {
 	GetTLSConfig func() *tls.Config
 
 	// Tokens must have a MaxAge, because a relayed stream cannot report that etcd has refused its token.
-	Tokens TokenSource
+	Tokens upstream.TokenSource
 
 	relayOnce sync.Once
 	relay     *watchRelay
@@ -90,7 +93,7 @@ func (e *Etcd) getConnection() (*grpc.ClientConn, error) {
 		var options []grpc.DialOption
 		tlsConfig := e.GetTLSConfig()
 		if tlsConfig != nil && parseScheme(endpoints) != "http" {
-			options = append(options, grpc.WithTransportCredentials(reloadingCredentials{credentials.NewTLS(tlsConfig), e.GetTLSConfig}))
+			options = append(options, grpc.WithTransportCredentials(upstream.NewReloadingCredentials(e.GetTLSConfig)))
 		}
 		client, err := DialEtcd(strings.Split(endpoints, ","), tlsConfig, options...)
 		if err != nil {
@@ -107,18 +110,6 @@ func parseScheme(endpoints string) string {
 	scheme, _, _ := strings.Cut(strings.ToLower(endpoints), "://")
 	return scheme
 }
-
-// reloadingCredentials uses the result of getConfig at the time of each handshake.
-type reloadingCredentials struct {
-	credentials.TransportCredentials
-	getConfig func() *tls.Config
-}
-
-func (c reloadingCredentials) ClientHandshake(ctx context.Context, authority string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return credentials.NewTLS(c.getConfig()).ClientHandshake(ctx, authority, connection)
-}
-
-func (c reloadingCredentials) Clone() credentials.TransportCredentials { return c }
 
 // Close ends the calls in flight.
 func (e *Etcd) Close() {
@@ -145,8 +136,10 @@ func (e *Etcd) newOutgoingContext(ctx context.Context) (context.Context, error) 
 	return e.Tokens.AddToken(passMetadata(ctx), connection)
 }
 
-// ForwardUnary is FailoverClient.ForwardUnary with one attempt.
-func (e *Etcd) ForwardUnary(ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int) (response mem.BufferSlice, err error) {
+// ForwardUnary is Forwarder.ForwardUnary with one attempt.
+func (e *Etcd) ForwardUnary(
+	ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int,
+) (response mem.BufferSlice, err error) {
 	connection, err := e.getConnection()
 	if err != nil {
 		return nil, err
@@ -158,11 +151,11 @@ func (e *Etcd) ForwardUnary(ctx context.Context, method string, request any, isI
 	var receiver peer.Peer
 	err = connection.Invoke(ctx, method, request, &response,
 		grpc.MaxCallRecvMsgSize(maxResponseBytes), grpc.Peer(&receiver))
-	e.Tokens.recordResult(ctx, err)
+	e.Tokens.RecordResult(ctx, err)
 	if !isIdempotent && receiver.Addr == nil && grpcstatus.Code(err) == codes.Unavailable {
 		return nil, status.ErrWriteNotSent
 	}
-	return response, convertSizeError(convertError(ctx, err), maxResponseBytes)
+	return response, convertSizeError(upstream.ConvertError(ctx, err), maxResponseBytes)
 }
 
 // ProbeEndpoints fails if a call reaches none of endpoints, which have the format of GetEndpoints, or another cluster.
@@ -176,7 +169,10 @@ func (e *Etcd) ProbeEndpoints(ctx context.Context, endpoints []byte, expectedClu
 	var receiver peer.Peer
 	response, err := pb.NewMaintenanceClient(connection).Status(ctx, &pb.StatusRequest{}, grpc.Peer(&receiver))
 	if clusterID := response.GetHeader().GetClusterId(); err == nil && clusterID != expectedClusterID {
-		return grpcstatus.Errorf(codes.FailedPrecondition, "%s belongs to cluster %x, expected %x", receiver.Addr, clusterID, expectedClusterID)
+		return grpcstatus.Errorf(
+			codes.FailedPrecondition, "%s belongs to cluster %x, expected %x", receiver.Addr, clusterID,
+			expectedClusterID,
+		)
 	}
 	if receiver.Addr != nil {
 		return nil
@@ -184,7 +180,7 @@ func (e *Etcd) ProbeEndpoints(ctx context.Context, endpoints []byte, expectedClu
 	return err
 }
 
-// ForwardStream is like FailoverClient.ForwardStream, but answers lease renewals only after the half-close of client.
+// ForwardStream is like Forwarder.ForwardStream, but answers lease renewals only after the half-close of client.
 func (e *Etcd) ForwardStream(method string, client grpc.ServerStream) error {
 	e.relayOnce.Do(func() { e.relay = newWatchRelay(etcdWatchWindowBytes, e.dialEndpoint) })
 	ctx, err := e.newOutgoingContext(client.Context())

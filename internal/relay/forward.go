@@ -1,4 +1,4 @@
-package upstream
+package relay
 
 import (
 	"cmp"
@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -20,9 +19,33 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/relay/reads"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/upstream"
 )
+
+// maxForwardedCallCount is half of the lowest limit of a server on unary calls. The server counts a proxy as one
+// client, so a flood that reached that limit would make it refuse the calls of the proxy's other clients.
+const maxForwardedCallCount = 512
+
+// Forwarder repeats incoming calls on the current session of a FailoverClient.
+type Forwarder struct {
+	reads.Scanner
+	config upstream.Config
+	// marksCalls adds rpcmeta.ForwardedKey to the calls.
+	marksCalls bool
+	// callSlots lets the clients take turns in forwarding unary calls.
+	callSlots *admission.FairSemaphore
+}
+
+// NewForwarder returns a Forwarder that connects while Run runs.
+func NewForwarder(config upstream.Config) *Forwarder {
+	return &Forwarder{
+		Scanner: reads.Scanner{FailoverClient: upstream.NewFailoverClient(config)}, config: config,
+		callSlots: admission.NewFairSemaphore(maxForwardedCallCount),
+	}
+}
 
 // identityKeys includes the metadata with which etcd ignores the name of a certificate.
 var identityKeys = []string{
@@ -50,8 +73,8 @@ func passMetadata(ctx context.Context) context.Context {
 	return metadata.NewOutgoingContext(ctx, pairs)
 }
 
-func (l *FailoverClient) newOutgoingContext(ctx context.Context) context.Context {
-	if l.marksCalls {
+func (f *Forwarder) newOutgoingContext(ctx context.Context) context.Context {
+	if f.marksCalls {
 		clientID := fmt.Sprint(admission.GetClient(ctx).ID)
 		return metadata.AppendToOutgoingContext(passCaller(ctx), rpcmeta.ForwardedKey, clientID)
 	}
@@ -60,66 +83,37 @@ func (l *FailoverClient) newOutgoingContext(ctx context.Context) context.Context
 
 // ForwardUnary repeats an incoming call on the current session, and returns the encoded response. If that exceeds
 // maxResponseBytes, it fails with a status.ResponseSizeError without receiving it.
-func (l *FailoverClient) ForwardUnary(
+func (f *Forwarder) ForwardUnary(
 	ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int,
 ) (response mem.BufferSlice, err error) {
-	if !l.marksCalls { // Otherwise each client has its own quota on the server.
-		err = l.acquireCallSlot(ctx)
+	if !f.marksCalls { // Otherwise each client has its own quota on the server.
+		err = f.acquireCallSlot(ctx)
 		if err != nil {
 			return nil, err
 		}
-		defer l.callSlots.Release(1)
+		defer f.callSlots.Release(1)
 	}
-	ctx = l.newOutgoingContext(ctx)
-	err = l.runUnaryCall(ctx, request, isIdempotent, func(ctx context.Context, session *Session) error {
-		return session.connection.Invoke(ctx, method, request, &response, grpc.MaxCallRecvMsgSize(maxResponseBytes))
+	ctx = f.newOutgoingContext(ctx)
+	err = f.RunUnaryCall(ctx, request, isIdempotent, func(ctx context.Context, session *upstream.Session) error {
+		return session.Connection.Invoke(ctx, method, request, &response, grpc.MaxCallRecvMsgSize(maxResponseBytes))
 	})
 	return response, convertSizeError(err, maxResponseBytes)
 }
 
-// needsQuorum reports whether a member waits for a read barrier before it answers request, which writes nothing.
-func needsQuorum(request any) bool {
-	switch request := request.(type) {
-	case *pb.RangeRequest:
-		return !request.GetSerializable()
-	case *pb.TxnRequest:
-		ops := slices.Concat(request.Success, request.Failure)
-		return len(ops) == 0 || slices.ContainsFunc(ops, func(op *pb.RequestOp) bool { return needsQuorum(op.GetRequestRange()) })
-	case *pb.MemberListRequest:
-		return request.Linearizable
-	case *pb.StatusRequest, *pb.HashKVRequest, *pb.AuthenticateRequest:
-		return false
-	default:
-		return true
-	}
-}
-
-// acquireCallSlot refuses a call that has waited for txnTimeout, or for retryPeriod if the link reaches no leader. Each
+// acquireCallSlot refuses a call that has waited for status.RequestTimeout, or that IsQueuedCallExpired reports. Each
 // group of calls would otherwise add the time that it takes to fail to the wait of all later ones.
-func (l *FailoverClient) acquireCallSlot(ctx context.Context) error {
+func (f *Forwarder) acquireCallSlot(ctx context.Context) error {
 	startTime := time.Now()
-	ctx, cancel := context.WithTimeoutCause(ctx, txnTimeout, rpctypes.ErrGRPCRequestTooManyRequests)
+	ctx, cancel := context.WithTimeoutCause(ctx, status.RequestTimeout, rpctypes.ErrGRPCRequestTooManyRequests)
 	defer cancel()
-	if l.callSlots.Acquire(ctx, 1) != nil {
+	if f.callSlots.Acquire(ctx, 1) != nil {
 		return context.Cause(ctx)
 	}
-	if l.IsQueuedCallExpired(startTime) {
-		l.callSlots.Release(1)
+	if f.IsQueuedCallExpired(startTime) {
+		f.callSlots.Release(1)
 		return status.ErrWriteNotSent
 	}
 	return nil
-}
-
-// IsQueuedCallExpired reports whether a call that has waited since startTime must fail without an attempt. That
-// requires an outage of retryPeriod or a timeout on a stalled session, so that a change of the server or a slow barrier
-// does not fail the whole queue.
-func (l *FailoverClient) IsQueuedCallExpired(startTime time.Time) bool {
-	if time.Since(startTime) < retryPeriod {
-		return false
-	}
-	session := l.current.Load().session
-	return time.Duration(readMonotonicNanos()-l.leaderTime.Load()) >= retryPeriod ||
-		session.isOpen() && session.liveness.isStalled.Load() && session.liveness.hasTimedOut.Load()
 }
 
 func convertSizeError(err error, maxResponseBytes int) error {
@@ -140,12 +134,14 @@ func convertSizeError(err error, maxResponseBytes int) error {
 }
 
 // ForwardRangeStream answers an incoming call of RangeStream, which clientv3 would not repeat, with ScanRange.
-func (l *FailoverClient) ForwardRangeStream(
-	request *pb.RangeRequest, order status.ReadOrder, client pb.KV_RangeStreamServer,
+func (f *Forwarder) ForwardRangeStream(
+	request *pb.RangeRequest, order reads.Order, client pb.KV_RangeStreamServer,
 ) error {
 	// The last keys share their message with the summary, as they do on a member.
 	var unsent []*mvccpb.KeyValue
-	summary, err := l.scanRangeInOrder(l.newOutgoingContext(client.Context()), request, order, func(versions []*mvccpb.KeyValue) error {
+	summary, err := f.ScanRangeInOrder(f.newOutgoingContext(client.Context()), request, order, func(
+		versions []*mvccpb.KeyValue,
+	) error {
 		versions, unsent = unsent, versions
 		if versions == nil {
 			return nil
@@ -160,15 +156,11 @@ func (l *FailoverClient) ForwardRangeStream(
 }
 
 // ForwardStream repeats an incoming streaming call on the current session, without decoding its messages.
-func (l *FailoverClient) ForwardStream(method string, client grpc.ServerStream) error {
-	ctx := l.newOutgoingContext(client.Context())
-	session, err := l.acquireSession(ctx)
-	if err != nil {
-		return err
-	}
-	session.callCount.Add(1)
-	defer session.callCount.Add(-1)
-	return relayStream(ctx, session.connection, method, client)
+func (f *Forwarder) ForwardStream(method string, client grpc.ServerStream) error {
+	ctx := f.newOutgoingContext(client.Context())
+	return f.RunStream(
+		ctx, func(session *upstream.Session) error { return relayStream(ctx, session.Connection, method, client) },
+	)
 }
 
 func relayStream(ctx context.Context, connection *grpc.ClientConn, method string, client grpc.ServerStream) error {
@@ -189,7 +181,7 @@ func relayStream(ctx context.Context, connection *grpc.ClientConn, method string
 	if errors.Is(err, io.EOF) {
 		return nil
 	}
-	return cmp.Or(context.Cause(ctx), convertError(ctx, err))
+	return cmp.Or(context.Cause(ctx), upstream.ConvertError(ctx, err))
 }
 
 func copyMessages(send, receive func(any) error) (err error) {

@@ -1,14 +1,18 @@
-package upstream
+package relay
 
 import (
 	"context"
 	"net/url"
 	"time"
+
+	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
-// hedgeCall runs call on endpoints in order, each attemptInterval after the previous one or at its failure. It returns the
-// first successful result and cancels the other calls, or else returns the last error.
-func hedgeCall[T any](ctx context.Context, endpoints []url.URL, call func(context.Context, url.URL) (T, error)) (T, error) {
+// hedgeCall runs call on endpoints in order, each upstream.AttemptInterval after the previous one or at its failure. It
+// returns the first successful result and cancels the other calls, or else returns the last error.
+func hedgeCall[T any](
+	ctx context.Context, endpoints []url.URL, call func(context.Context, url.URL) (T, error),
+) (T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type callResult struct {
@@ -25,7 +29,7 @@ func hedgeCall[T any](ctx context.Context, endpoints []url.URL, call func(contex
 				value, err := call(ctx, endpoint)
 				results <- callResult{value, err}
 			}()
-			startedCount, nextCall = startedCount+1, time.After(attemptInterval)
+			startedCount, nextCall = startedCount+1, time.After(upstream.AttemptInterval)
 		}
 		select {
 		case last = <-results:

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
-	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -50,7 +49,9 @@ func (s *service) isForwardable(method string, err error) bool {
 		return false
 	}
 	return methodPolicies[method].onLag != refuseOnLag &&
-		(errors.Is(err, errNotServing) || errors.Is(err, status.ErrWriteNotSent) || errors.Is(err, status.ErrReadStalled))
+		(errors.Is(err, errNotServing) || errors.Is(
+			err, status.ErrWriteNotSent,
+		) || errors.Is(err, status.ErrReadStalled))
 }
 
 // keepRefusal returns refusal if err means that no other member has received the call.
@@ -68,7 +69,8 @@ func (i *interceptor) forwardRefusedUnary(ctx context.Context, method string, re
 	}
 	// "etcdctl endpoint health" lists the alarms, and must not pass on a member that lacks its data.
 	alarmRequest, isAlarm := request.(*pb.AlarmRequest)
-	if isAlarm && alarmRequest.Action == pb.AlarmRequest_GET && errors.Is(refusal, errNotServing) && !i.Backend.GetStatus().IsStalled {
+	if isAlarm && alarmRequest.Action == pb.AlarmRequest_GET && errors.Is(refusal, errNotServing) &&
+		!i.Backend.GetStatus().IsStalled {
 		return nil, refusal
 	}
 	defer i.forwardedCallCount.Add(-1)
@@ -82,7 +84,9 @@ func (i *interceptor) forwardRefusedUnary(ctx context.Context, method string, re
 // forwardRefusedStream ends an open-ended stream once this member serves, so that its client resumes here.
 func (i *interceptor) forwardRefusedStream(stream grpc.ServerStream, info *grpc.StreamServerInfo) error {
 	if info.FullMethod == pb.KV_RangeStream_FullMethodName {
-		return i.forwardRefusedRangeStream(&grpc.GenericServerStream[pb.RangeRequest, pb.RangeStreamResponse]{ServerStream: stream})
+		return i.forwardRefusedRangeStream(
+			&grpc.GenericServerStream[pb.RangeRequest, pb.RangeStreamResponse]{ServerStream: stream},
+		)
 	}
 	if info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName {
 		return i.forwardRefusedRenewals(stream)
@@ -113,11 +117,7 @@ func (i *interceptor) forwardRefusedStream(stream grpc.ServerStream, info *grpc.
 	handover.isRegistered.Store(isWatch)
 	go func() {
 		defer close(handover.completed)
-		if info.FullMethod == deltapb.Delta_Subscribe_FullMethodName {
-			done <- i.FallbackRenewer.ForwardHeartbeats(stream)
-		} else {
-			done <- i.forwardStream(info.FullMethod, handover)
-		}
+		done <- i.forwardStream(info.FullMethod, handover)
 	}()
 	defer func() {
 		if !i.Backend.GetStatus().IsHashUnconfirmed {
@@ -127,8 +127,6 @@ func (i *interceptor) forwardRefusedStream(stream grpc.ServerStream, info *grpc.
 	return i.waitForStream(done, func(time.Time) error {
 		member := i.Backend.GetStatus()
 		switch {
-		case info.FullMethod == deltapb.Delta_Subscribe_FullMethodName && (!member.IsServing || member.LeaderID == 0):
-			return nil // See isRenewalHeartbeat.
 		case member.IsServing:
 			return errServingAgain
 		case member.IsHashUnconfirmed:
@@ -159,12 +157,14 @@ func (s *service) forwardRefusedRangeStream(stream pb.KV_RangeStreamServer) erro
 
 // forwardRefusedRenewals needs no share of the forwarded streams. The call renews locally once this member serves.
 func (i *interceptor) forwardRefusedRenewals(stream grpc.ServerStream) error {
-	if !i.hasFallbackRenewer(stream.Context()) {
+	if !i.canRelayRenewals(stream.Context()) {
 		return status.ErrWriteNotSent
 	}
 	done := make(chan error, 1)
 	go func() {
-		done <- i.serveRenewals(&grpc.GenericServerStream[pb.LeaseKeepAliveRequest, pb.LeaseKeepAliveResponse]{ServerStream: stream})
+		done <- i.serveRenewals(
+			&grpc.GenericServerStream[pb.LeaseKeepAliveRequest, pb.LeaseKeepAliveResponse]{ServerStream: stream},
+		)
 	}()
 	return i.superviseStream(stream.Context(), pb.Lease_LeaseKeepAlive_FullMethodName, false, done)
 }

@@ -1,4 +1,4 @@
-package upstream_test
+package relay_test
 
 import (
 	"context"
@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/voskar-cloud/revstore/internal/localcluster"
-	"github.com/voskar-cloud/revstore/internal/upstream"
+	"github.com/voskar-cloud/revstore/internal/relay"
 )
 
 func TestReconnectionToEtcdUsesCurrentTLSConfig(t *testing.T) {
@@ -35,10 +35,15 @@ func TestReconnectionToEtcdUsesCurrentTLSConfig(t *testing.T) {
 
 	var currentConfig atomic.Pointer[tls.Config]
 	currentConfig.Store(&tls.Config{})
-	etcd := &upstream.Etcd{GetEndpoints: func() []byte { return []byte("https://" + listener.Addr().String()) }, GetTLSConfig: currentConfig.Load}
+	etcd := &relay.Etcd{
+		GetEndpoints: func() []byte { return []byte("https://" + listener.Addr().String()) },
+		GetTLSConfig: currentConfig.Load,
+	}
 	defer etcd.Close()
 	checkHealth := func() error {
-		response, err := etcd.ForwardUnary(t.Context(), grpc_health_v1.Health_Check_FullMethodName, &grpc_health_v1.HealthCheckRequest{}, true, 1<<10)
+		response, err := etcd.ForwardUnary(
+			t.Context(), grpc_health_v1.Health_Check_FullMethodName, &grpc_health_v1.HealthCheckRequest{}, true, 1<<10,
+		)
 		response.Free()
 		return err
 	}
@@ -71,7 +76,9 @@ func startPutServer(t *testing.T, handlePut func() error) (endpoint string) {
 }
 
 func newPutForwarder(t *testing.T, getEndpoints func() string) (forwardPut func() error) {
-	etcd := &upstream.Etcd{GetEndpoints: func() []byte { return []byte(getEndpoints()) }, GetTLSConfig: func() *tls.Config { return nil }}
+	etcd := &relay.Etcd{
+		GetEndpoints: func() []byte { return []byte(getEndpoints()) }, GetTLSConfig: func() *tls.Config { return nil },
+	}
 	t.Cleanup(etcd.Close)
 	return func() error {
 		response, err := etcd.ForwardUnary(t.Context(), pb.KV_Put_FullMethodName, &pb.PutRequest{}, false, 1<<10)

@@ -1,4 +1,4 @@
-package upstream
+package relay
 
 import (
 	"errors"
@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
+
+	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
 // watchDrainTimeout is how long a forwarded watch stream outlives its session, to pass on the server's last responses.
@@ -18,7 +20,7 @@ type halfClosingStream struct {
 	sessionEnded, handoverRequested <-chan struct{}
 }
 
-func newHalfClosingStream(client grpc.ServerStream, session *Session) halfClosingStream {
+func newHalfClosingStream(client grpc.ServerStream, session *upstream.Session) halfClosingStream {
 	stream := halfClosingStream{ServerStream: client, sessionEnded: session.Context.Done()}
 	if handover, hasHandover := client.(interface{ GetHandoverChannel() <-chan struct{} }); hasHandover {
 		stream.handoverRequested = handover.GetHandoverChannel()
@@ -26,7 +28,8 @@ func newHalfClosingStream(client grpc.ServerStream, session *Session) halfClosin
 	return stream
 }
 
-// RecvMsg takes a *mem.BufferSlice. It returns io.EOF once the stream must end, but not for the client's own half-close.
+// RecvMsg takes a *mem.BufferSlice. It returns io.EOF once the stream must end, but not for the client's own
+// half-close.
 func (s halfClosingStream) RecvMsg(message any) error {
 	var request mem.BufferSlice
 	result := make(chan error, 1)

@@ -22,6 +22,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/relay"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
@@ -30,9 +31,10 @@ import (
 const forwardingBudget, maxForwardedStreamCount = 4 * membudget.MinBudget, 32
 
 // startForwardingServer returns a member that is catching up, and forwards to address.
-func startForwardingServer(t *testing.T, address string) (*testServer, *upstream.PeerForwarder) {
-	standby := &upstream.PeerForwarder{Config: upstream.Config{
-		ListEndpoints: func() []url.URL { return []url.URL{{Scheme: "http", Host: address}} }, Logger: slog.New(slog.DiscardHandler),
+func startForwardingServer(t *testing.T, address string) (*testServer, *relay.PeerForwarder) {
+	standby := &relay.PeerForwarder{Config: upstream.Config{
+		ListEndpoints: func() []url.URL { return []url.URL{{Scheme: "http", Host: address}} },
+		Logger:        slog.New(slog.DiscardHandler),
 	}}
 	t.Cleanup(standby.Close)
 	server := startTestServer(t, api.Config{Forwarder: standby, Memory: forwardingBudget})
@@ -50,7 +52,9 @@ func TestClosedStandbyDisconnectsAndForwardsNothing(t *testing.T) {
 	standby.Close()
 	_, err := forwarding.kv.Put(forwarding.ctx, &pb.PutRequest{Key: []byte("a")})
 	require.ErrorIs(t, err, status.ErrWriteNotSent)
-	require.Eventually(t, func() bool { return serving.backend.hub.GetStats().StreamCount == 0 }, testTimeout, 10*time.Millisecond)
+	require.Eventually(
+		t, func() bool { return serving.backend.hub.GetStats().StreamCount == 0 }, testTimeout, 10*time.Millisecond,
+	)
 }
 
 func TestMemberWithUnconfirmedHashForwardsNoReadWriteOrWatch(t *testing.T) {
@@ -76,7 +80,10 @@ func TestForwardedWriteWithAnUnknownOutcomeIsNotReportedAsUnsent(t *testing.T) {
 		_, err := forwarding.kv.Put(forwarding.ctx, &pb.PutRequest{Key: []byte("a")})
 		result <- err
 	}()
-	require.Eventually(t, func() bool { return getMetricSum(registry, "revstore_grpc_inline_calls_total") > 0 }, testTimeout, time.Millisecond)
+	require.Eventually(
+		t, func() bool { return getMetricSum(registry, "revstore_grpc_inline_calls_total") > 0 }, testTimeout,
+		time.Millisecond,
+	)
 	serving.GRPC.Stop()
 	err := <-result
 	require.Error(t, err)
@@ -138,7 +145,9 @@ func TestOnlyStreamOfAClientIsForwardedWithoutFreeMemory(t *testing.T) {
 			var stream pb.Watch_WatchClient
 			stream, err = pb.NewWatchClient(connection).Watch(forwarding.ctx)
 			require.NoError(t, err)
-			_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{}}}) // Recv returns the status.
+			_ = stream.Send(
+				&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{}}},
+			) // Recv returns the status.
 			_, err = stream.Recv()
 			if err == nil {
 				break
@@ -155,7 +164,9 @@ func TestOnlyStreamOfAClientIsForwardedWithoutFreeMemory(t *testing.T) {
 
 func TestMemberThatNeedsItsLinkForwardsNoWatchOrList(t *testing.T) {
 	forwarding, _ := startForwardingServer(t, startTestServer(t, api.Config{}).client.Endpoints()[0])
-	listRequest, openWatch := &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b")}, forwarding.openWatchStream(forwarding.ctx, t)
+	listRequest, openWatch := &pb.RangeRequest{
+		Key: []byte("a"), RangeEnd: []byte("b"),
+	}, forwarding.openWatchStream(forwarding.ctx, t)
 	requireRefusal := func(_ any, err error) {
 		require.Equal(t, codes.Unavailable, grpcstatus.Code(err))
 		require.ErrorContains(t, err, "needs its network link")
@@ -189,16 +200,22 @@ func TestFullMemberForwardsListsAndRestoreStreams(t *testing.T) {
 	require.NoError(t, err)
 	full := startTestServer(t, api.Config{})
 	full.backend.updateStatus(func(member *status.Status) { member.IsStalled = true })
-	server := api.NewServer(api.Config{Backend: stalledBackend{full.backend}, Member: full.backend, Forwarder: startLinkToAny(t, serving)})
+	server := api.NewServer(
+		api.Config{Backend: stalledBackend{full.backend}, Member: full.backend, Forwarder: startLinkToAny(t, serving)},
+	)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	go func() { _ = server.GRPC.Serve(listener) }()
 	t.Cleanup(server.GRPC.Stop)
-	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	connection, err := grpc.NewClient(
+		listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()),
+	)
 	require.NoError(t, err)
 	defer connection.Close()
 
-	chunks, err := pb.NewKVClient(connection).RangeStream(full.ctx, &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b")})
+	chunks, err := pb.NewKVClient(connection).RangeStream(
+		full.ctx, &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b")},
+	)
 	require.NoError(t, err)
 	chunk, err := chunks.Recv()
 	require.NoError(t, err)
@@ -207,7 +224,9 @@ func TestFullMemberForwardsListsAndRestoreStreams(t *testing.T) {
 	restore, err := historypb.NewHistoryClient(connection).RestoreStream(full.ctx)
 	require.NoError(t, err)
 	write := &historypb.RestoreWrite{Key: []byte("b"), Action: &historypb.RestoreWrite_Value{Value: []byte("value")}}
-	_ = restore.Send(&historypb.RestoreWrites{SourceRevision: written.Header.Revision, Writes: []*historypb.RestoreWrite{write}}) // CloseAndRecv returns the status.
+	_ = restore.Send(
+		&historypb.RestoreWrites{SourceRevision: written.Header.Revision, Writes: []*historypb.RestoreWrite{write}},
+	) // CloseAndRecv returns the status.
 	_, err = restore.CloseAndRecv()
 	require.NoError(t, err)
 }

@@ -1,0 +1,80 @@
+package relay
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net/url"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
+	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/upstream"
+)
+
+func TestCallsThatWaitForSlotsFailInTimeWithoutServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, startTime := NewForwarder(upstream.Config{}), time.Now()
+		var calls errgroup.Group
+		for range 10 * maxForwardedCallCount {
+			calls.Go(func() error {
+				_, err := link.ForwardUnary(t.Context(), pb.KV_Range_FullMethodName, &pb.RangeRequest{}, true, 1<<20)
+				return err
+			})
+		}
+		require.Error(t, calls.Wait())
+		require.LessOrEqual(t, time.Since(startTime), status.RequestTimeout)
+	})
+}
+
+func TestWriteToUnreachableEtcdIsReportedAsNotSent(t *testing.T) {
+	endpoint := "unix://" + filepath.Join(t.TempDir(), "absent")
+	etcd := &Etcd{
+		GetEndpoints: func() []byte { return []byte(endpoint) }, GetTLSConfig: func() *tls.Config { return nil },
+	}
+	defer etcd.Close()
+	_, err := etcd.ForwardUnary(t.Context(), pb.KV_Put_FullMethodName, &pb.PutRequest{}, false, 1<<20)
+	require.ErrorIs(t, err, status.ErrWriteNotSent)
+}
+
+func TestPeerForwarderDoesNotConnectForCallThatWasAlreadyForwarded(t *testing.T) {
+	standby := &PeerForwarder{
+		Config: upstream.Config{ListEndpoints: func() []url.URL { return nil }, Logger: slog.New(slog.DiscardHandler)},
+	}
+	defer standby.Close()
+	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(rpcmeta.ForwardedKey, "1"))
+	_, err := standby.ForwardUnary(ctx, pb.KV_Put_FullMethodName, &pb.PutRequest{}, false, 1<<20)
+	require.ErrorIs(t, err, status.ErrWriteNotSent)
+	require.Nil(t, standby.link)
+}
+
+func TestScansOfOneClientLeaveCallSlotsForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, ctx := NewForwarder(upstream.Config{}), admission.WithClient(t.Context(), admission.NewClient())
+		request := &pb.RangeRequest{
+			Key: []byte("a"), RangeEnd: []byte("b"), Limit: 1, SortTarget: pb.RangeRequest_VALUE,
+		}
+		for range maxForwardedCallCount {
+			go func() { _, _ = link.ForwardUnary(ctx, pb.KV_Range_FullMethodName, request, true, 1<<10) }()
+		}
+		synctest.Wait()
+		otherContext, cancel := context.WithTimeout(
+			admission.WithClient(t.Context(), admission.NewClient()), time.Millisecond,
+		)
+		defer cancel()
+		require.Error(
+			t, link.acquireCallSlot(otherContext),
+			"the expected failure did not occur: remove the skip, and the known issue",
+		)
+	})
+	t.Skip("expected failure: the expensive calls of one client take every slot, and the member serves them in order")
+}

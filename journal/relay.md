@@ -1,0 +1,58 @@
+# One relay
+
+## Problem
+
+Proxies, forwarding members and migrations each had their own retries, timeouts and read ordering, and caused 114 of the 251 bugs outside
+rewinds. Renewals were the worst part: two shared streams in each proxy, whose health was inferred from heartbeats, echoes and forwarded
+heartbeats. Each proxy of a chain [multiplied the attempts](bugs/proxy-chain-multiplies-failed-renewals.md), and an earlier fix was dropped
+because it lost leases for a cause that nobody could trace. The simulation omits this code.
+
+## The test came first
+
+`test/leases` runs three or five real replicas, eight proxies in chains of up to three, and 17 clientv3 clients under `testing/synctest`.
+A seed takes 0.5 s. It fixes the scenario, not the interleaving or the choice of endpoints. It needs one processor: with more, the workers of a
+proxy wait for a mutex, and virtual time stops. Leases of 2 and 3 s are included because they make small delays countable.
+
+## Renewals
+
+A batch is one half-closed call with a deadline. The server that has the client's stream repeats it on the next route after 250 ms. Every
+later relay passes one copy to a route that has no late call, so the repetitions of the first server also steer the inner ones.
+
+The review proposed to hedge at every hop and to judge a server only by the answer. Both were changed by calculation, and not built.
+Hedging at every hop sends a copy on each path, 45 for two layers of three proxies and five members. And an unanswered renewal does not tell
+slow commits, where the client must wait, from a cut link, where it must move; several tests require both. So the barrier probe stays, but there
+is one for members and proxies: an empty batch, on the routes of the renewals.
+
+Lost leases in 456 seeds, about 7,000 leases of each TTL. None of 10 s was lost.
+
+| Design | 2 s | 3 s | 5 s |
+|---|--:|--:|--:|
+| Shared streams | 298 | 42 | 0 |
+| Batches; a probe is overdue after 250 ms or two round trips | 245 | 17 | 4 |
+| After 500 ms or two round trips | 264 | 29 | 2 |
+| **After 250 ms or four round trips** | 239 | 13 | 1 |
+| Shared streams, on 456 seeds that no choice had seen | 302 | 40 | 0 |
+| The chosen design, on those | 260 | 26 | 2 |
+
+The gain is largest for a proxy that cannot send (22 to 36 losses against none), which the echo detected only after 2 s. The cost is on a proxy's link
+whose delay keeps rising, where the leases of 5 s were lost, or that stalls for a second: the probe is overdue although the answer is on its way, and the redirect costs the client 500 ms and that answer.
+
+Heartbeats are no longer forwarded. A proxy of c534272 whose only member is catching up, or has no leader, therefore renews nothing
+meanwhile. One with several members, and every member of c534272, is unaffected.
+
+## Deadlines
+
+Only renewals have a deadline from the first hop: 7 s, or four round trips. A forwarded read or write keeps the rules of `upstream`,
+because a large response on a slow link can rightly take longer, and tests require that.
+
+## Read ordering
+
+`reads.RunInOrder` replaces four implementations. The high-water mark belongs to the process and takes the revision of each closed store, so a
+reopened member needs a quorum only for a stale answer. That had been [rejected](bugs/serializable-reads-go-backwards-after-repair.md) for a
+diverged store, but a mark that is too high only makes reads linearizable, and the next forwarded one lowers it. A `RangeStream` to etcd is
+still linearizable from the start, because its revision follows its keys.
+
+## The router
+
+`api` has one router for proxies and one for members, and `node` selects one by the backend that it passes. A third one for migrations
+would have to be exchanged when a log entry is applied, so the member's router tests the phase.
