@@ -13,6 +13,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
@@ -23,6 +24,10 @@ const (
 	txnFramingBytes = 24
 	// minUnsentBytes is the lowest limit on the commands that wait for a congested connection.
 	minUnsentBytes = 4 << 20
+	// A full queue has a reserve of its limit divided by reserveDivisor. That is for the clients whose part of the
+	// queue is below the limit divided by guaranteedShareDivisor.
+	guaranteedShareDivisor = 64
+	reserveDivisor         = 4
 	// maxSentTxnCount bounds the transactions that wait for their result. Further ones stay in the queue, from which a
 	// cancellation can still remove them, instead of moving into the flow control window.
 	maxSentTxnCount = 1024
@@ -39,8 +44,10 @@ type txnStream struct {
 	wake   chan struct{}
 	lastID uint64
 	// unsent is in ascending order of ids.
-	unsent      []*deltapb.Txn
+	unsent      []unsentTxn
 	unsentBytes int
+	// clientBytes has each client's part of unsentBytes, unless that is zero.
+	clientBytes map[*admission.Client]int
 	// canceledIDs are sent transactions whose cancellation is not sent yet.
 	canceledIDs []uint64
 	// pending has the sent and the unsent transactions. It is nil after the stream has ended.
@@ -48,6 +55,11 @@ type txnStream struct {
 	// largeResultTime is when resultBytes last exceeded largeResultBytes, and was reset.
 	largeResultTime time.Time
 	resultBytes     int
+}
+
+type unsentTxn struct {
+	*deltapb.Txn
+	client *admission.Client
 }
 
 type txnResult struct {
@@ -62,7 +74,7 @@ func (l *FailoverClient) ExecuteTxn(callerCtx context.Context, command []byte) (
 	defer cancel()
 	results, startTime := make(chan txnResult, 1), time.Now()
 	err = l.RunCall(ctx, false, func(session *Session) error {
-		id, err := session.txns.addTxn(session, command, results)
+		id, err := session.txns.addTxn(session, admission.GetClient(callerCtx), command, results)
 		if err != nil {
 			return err
 		}
@@ -110,7 +122,9 @@ func (s *Session) mayBeBehindLargeResults(id uint64, startTime time.Time) bool {
 		(mayProxyWait || time.Since(txns.largeResultTime) < status.RequestTimeout)
 }
 
-func (s *txnStream) addTxn(session *Session, command []byte, results chan<- txnResult) (id uint64, err error) {
+func (s *txnStream) addTxn(
+	session *Session, client *admission.Client, command []byte, results chan<- txnResult,
+) (id uint64, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
@@ -119,24 +133,39 @@ func (s *txnStream) addTxn(session *Session, command []byte, results chan<- txnR
 		go s.runStream(session)
 	case s.pending == nil:
 		return 0, status.ErrWriteNotSent
-	case s.unsentBytes >= s.maxUnsentBytes:
+	case s.unsentBytes >= s.maxUnsentBytes && s.clientBytes[client] >= s.maxUnsentBytes/guaranteedShareDivisor,
+		s.unsentBytes >= s.maxUnsentBytes+s.maxUnsentBytes/reserveDivisor:
 		return 0, rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	s.lastID++
-	s.unsent, s.unsentBytes = append(s.unsent, &deltapb.Txn{Id: s.lastID, Command: command}), s.unsentBytes+len(command)
+	s.unsent = append(s.unsent, unsentTxn{&deltapb.Txn{Id: s.lastID, Command: command}, client})
+	s.addUnsentBytes(client, len(command))
 	s.pending[s.lastID] = results
 	s.wakeSender()
 	return s.lastID, nil
+}
+
+// addUnsentBytes requires s.mutex.
+func (s *txnStream) addUnsentBytes(client *admission.Client, sizeBytes int) {
+	if s.clientBytes == nil {
+		s.clientBytes = map[*admission.Client]int{}
+	}
+	s.unsentBytes += sizeBytes
+	if s.clientBytes[client] += sizeBytes; s.clientBytes[client] == 0 {
+		delete(s.clientBytes, client)
+	}
 }
 
 // cancelTxn leaves a sent transaction pending, so that it counts toward maxSentTxnCount until its result arrives.
 func (s *txnStream) cancelTxn(id uint64) (wasUnsent bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	index, wasUnsent := slices.BinarySearchFunc(s.unsent, id, func(txn *deltapb.Txn, id uint64) int { return cmp.Compare(txn.Id, id) })
+	index, wasUnsent := slices.BinarySearchFunc(s.unsent, id, func(txn unsentTxn, id uint64) int {
+		return cmp.Compare(txn.Id, id)
+	})
 	_, isPending := s.pending[id]
 	if wasUnsent {
-		s.unsentBytes -= len(s.unsent[index].Command)
+		s.addUnsentBytes(s.unsent[index].client, -len(s.unsent[index].Command))
 		s.unsent = slices.Delete(s.unsent, index, index+1)
 		delete(s.pending, id)
 	} else if isPending {
@@ -187,9 +216,12 @@ func (s *txnStream) takeBatch() *deltapb.ExecuteTxnsRequest {
 	for ; txnCount < maxCount && sizeBytes+txnCount*txnFramingBytes < maxBatchBytes; txnCount++ {
 		sizeBytes += len(s.unsent[txnCount].Command)
 	}
-	batch := &deltapb.ExecuteTxnsRequest{Txns: slices.Clone(s.unsent[:txnCount]), CanceledIds: s.canceledIDs}
-	s.canceledIDs = nil
-	s.unsent, s.unsentBytes = slices.Delete(s.unsent, 0, txnCount), s.unsentBytes-sizeBytes
+	batch := &deltapb.ExecuteTxnsRequest{Txns: make([]*deltapb.Txn, txnCount), CanceledIds: s.canceledIDs}
+	for index, txn := range s.unsent[:txnCount] {
+		batch.Txns[index] = txn.Txn
+		s.addUnsentBytes(txn.client, -len(txn.Command))
+	}
+	s.canceledIDs, s.unsent = nil, slices.Delete(s.unsent, 0, txnCount)
 	return batch
 }
 

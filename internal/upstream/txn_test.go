@@ -160,9 +160,12 @@ func runWithFullQueue(t *testing.T, test func(t *testing.T, isAccepted func(comm
 	})
 }
 
-func TestFullQueueAcceptsWriteOfAnotherClient(t *testing.T) {
+func TestFullQueueAcceptsWritesOfOtherClientsWithinItsReserve(t *testing.T) {
 	runWithFullQueue(t, func(t *testing.T, isAccepted func(int) bool) {
-		require.False(t, isAccepted(1), "the expected failure did not occur: remove the skip, and the known issue")
+		require.True(t, isAccepted(1))
+		for range minUnsentBytes / reserveDivisor / maxBatchBytes {
+			require.True(t, isAccepted(maxBatchBytes))
+		}
+		require.False(t, isAccepted(1))
 	})
-	t.Skip("expected failure: one client can fill the queue that all writes of a proxy share")
 }

@@ -1,4 +1,4 @@
-# Open: one client filled a proxy's queue of writes, and another's puts failed
+# One client filled a proxy's queue of writes, and another's puts failed
 
 **Found by** an independent model tester (area: clients and connectors).
 
@@ -10,4 +10,6 @@
 
 **Why it was undone.** An independent model tester (proxies) found two regressions without any fault. The order counted only bytes, so beside many small puts, one of 100 KB took 7 s instead of 0.25 s. A fixed cost for each write cured that. But a client above its share with a 2 s timeout completed no write at all, instead of 140 to 280 a second: each was sent just before its deadline. Not charging canceled writes did not help. A downstream proxy is one such client, so this is worse than a refusal that says "not applied".
 
-**Test.** `TestFullQueueAcceptsWriteOfAnotherClient` is the expected failure.
+**Fix.** The reserve without the fair order, for clients with less than a 64th of the limit in the queue. Their writes wait for the queue instead of failing.
+
+**Test.** `TestFullQueueAcceptsWritesOfOtherClientsWithinItsReserve`.
