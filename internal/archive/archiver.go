@@ -92,9 +92,11 @@ type archiver struct {
 	// upload is the next base, or nil. No periodic one starts before nextUploadTime.
 	upload         *baseUpload
 	nextUploadTime time.Time
-	// purgeCount is the number of the last purge request that this archiver has seen.
-	purgeCount int64
-	indexer    *indexer
+	// purgeCount is the number of the last purge request that this archiver has seen, and passedPurgeCount that number
+	// before its last point. Only a base after that point fulfills the request, because a killed archiver can have left
+	// purged versions under the point's sequence.
+	purgeCount, passedPurgeCount int64
+	indexer                      *indexer
 	// deletionLimits holds the newest sequence below which everything can be deleted.
 	deletionLimits chan int64
 
@@ -328,7 +330,8 @@ func (a *archiver) archivePoint(ctx context.Context) error {
 	default:
 		archivedRevision = previous.Revision
 		a.startUploadIfDue(ctx, manifest.Time)
-		if base == nil && point.Hash == a.lastHash && manifest.Time.Sub(previous.Time) < idleInterval {
+		isIdle := base == nil && point.Hash == a.lastHash && a.passedPurgeCount == a.purgeCount
+		if isIdle && manifest.Time.Sub(previous.Time) < idleInterval {
 			return nil
 		}
 	}
@@ -353,7 +356,7 @@ func (a *archiver) archivePoint(ctx context.Context) error {
 			"point", manifest.Sequence, "revision", base.Revision, "bytes", base.GetSizeBytes())
 		a.status.Bases, a.upload = append(a.status.Bases, manifest), nil
 	}
-	a.hasGap, a.lastHash = false, point.Hash
+	a.hasGap, a.lastHash, a.passedPurgeCount = false, point.Hash, a.purgeCount
 	a.setNewest(manifest)
 	return nil
 }

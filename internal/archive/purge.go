@@ -73,7 +73,13 @@ func (a *archiver) checkPurges(ctx context.Context) error {
 	return err
 }
 
-// isPurging reports whether base is the first after a purge request, and so replaces all earlier ones.
-func (a *archiver) isPurging(base *Base) bool {
-	return len(a.status.Bases) > 0 && base.PurgeCount > a.status.Bases[len(a.status.Bases)-1].Base.PurgeCount
+// countArchivedPurges returns the PurgeCount of the last base, or zero.
+func (a *archiver) countArchivedPurges() int64 {
+	if len(a.status.Bases) == 0 {
+		return 0
+	}
+	return a.status.Bases[len(a.status.Bases)-1].Base.PurgeCount
 }
+
+// isPurging reports whether base fulfills a purge request, and so replaces all earlier ones.
+func (a *archiver) isPurging(base *Base) bool { return base.PurgeCount > a.countArchivedPurges() }

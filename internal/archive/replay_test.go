@@ -1,8 +1,12 @@
 package archive
 
 import (
+	"bytes"
+	"context"
+	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime/pprof"
 	"slices"
 	"testing"
 
@@ -34,43 +38,55 @@ func TestEventThatDoesNotContinueTheStoreIsRefused(t *testing.T) {
 	}
 }
 
-// BenchmarkReplay updates 40 bytes in random objects of 2 KB. As in a member's history, every 16th version is whole.
+var replayKeyCount = flag.Int("replay.keys", 100_000, "number of objects in BenchmarkReplay")
+
+// BenchmarkReplay updates 40 bytes in objects of 2 KB, half of them chosen by a Zipf distribution as in the storm. As
+// in a member's history, every 16th version is whole.
 func BenchmarkReplay(b *testing.B) {
-	const keyCount, eventsPerFile = 100_000, 8000
+	const eventsPerFile, versionOffset = 8000, 1000
 	engine, err := segment.Open(vfs.OS{}, b.TempDir())
 	require.NoError(b, err)
 	defer engine.Close()
-	random, replay, revision := rand.New(rand.NewPCG(1, 2)), newReplayer(engine), kv.InitialRevision
-	template := fmt.Append(nil, random.Perm(540))
-	values, versions := make([][]byte, keyCount), make([]int64, keyCount)
-	var deltas delta.Encoder
+	random, revision, keyCount := rand.New(rand.NewPCG(1, 2)), kv.InitialRevision, *replayKeyCount
+	zipf, versions := rand.NewZipf(random, 1.1, 1, uint64(keyCount-1)), make([]int64, keyCount)
+	template, placeholder := fmt.Append(nil, random.Perm(540)), []byte("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmn")
+	edited := slices.Concat(template[:versionOffset], placeholder, template[versionOffset+len(placeholder):])
+	templateDelta := new(delta.Encoder).Encode(nil, template, edited)
 	buildEvent := func(index int) changepage.Event {
-		previous := values[index]
-		values[index] = slices.Clone(template)
-		copy(values[index], fmt.Sprintf("%020d%020d", index, index*7919))
-		copy(values[index][1000:], fmt.Sprintf("%020d%020d", random.Uint64(), random.Uint64()))
 		revision++
 		versions[index]++
-		next := newPut(
-			revision,
-			fmt.Sprintf("/registry/pods/namespace-%d/pod-%d", index%100, index),
-			versions[index],
-			values[index],
-		)
-		if previous != nil && versions[index]%16 != 1 {
-			next.IsDelta, next.Payload = true, deltas.Encode(nil, previous, values[index])
+		key := fmt.Sprintf("/registry/pods/namespace-%d/pod-%d", index%100, index)
+		next := newPut(revision, key, versions[index], nil)
+		// The keys reach their first whole version at different times.
+		if next.IsDelta = versions[index] > 1 && (versions[index]+int64(index))%16 != 1; next.IsDelta {
+			next.Payload = slices.Clone(templateDelta)
+		} else {
+			next.Payload = slices.Clone(edited)
+			copy(next.Payload, fmt.Sprintf("%020d%020d", index, index*7919))
 		}
+		copy(next.Payload[bytes.Index(next.Payload, placeholder):], fmt.Sprintf("%020d%020d", random.Uint64(), random.Uint64()))
 		return next
 	}
-	for index := range keyCount {
-		require.NoError(b, replay.appendEvents([]changepage.Event{buildEvent(index)}))
+	replay := newReplayer(engine)
+	for index := 0; index < keyCount; {
+		var file []changepage.Event
+		for ; index < keyCount && len(file) < eventsPerFile; index++ {
+			file = append(file, buildEvent(index))
+		}
+		require.NoError(b, replay.appendEvents(file))
 	}
 	events := make([]changepage.Event, b.N)
 	for index := range events {
-		events[index] = buildEvent(random.IntN(keyCount))
+		if index%2 == 0 {
+			events[index] = buildEvent(random.IntN(keyCount))
+		} else {
+			events[index] = buildEvent(int(zipf.Uint64()))
+		}
 	}
 	b.ResetTimer()
-	for file := range slices.Chunk(events, eventsPerFile) {
-		require.NoError(b, replay.appendEvents(file))
-	}
+	pprof.Do(b.Context(), pprof.Labels("phase", "replay"), func(context.Context) {
+		for file := range slices.Chunk(events, eventsPerFile) {
+			require.NoError(b, replay.appendEvents(file))
+		}
+	})
 }

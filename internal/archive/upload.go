@@ -181,7 +181,7 @@ func (a *archiver) startUpload(ctx context.Context) {
 	upload := &baseUpload{cancel: cancel, done: make(chan struct{})}
 	upload.base = Base{
 		FirstSequence: a.getNextSequence(), Recipients: a.Recipients.ListKeys(),
-		PurgeCount: a.purgeCount,
+		PurgeCount: max(a.passedPurgeCount, a.countArchivedPurges()),
 	}
 	a.upload = upload
 	go func() {
@@ -195,7 +195,7 @@ func (a *archiver) startUpload(ctx context.Context) {
 
 func (a *archiver) startUploadIfDue(ctx context.Context, now time.Time) {
 	current := a.status.Bases[len(a.status.Bases)-1]
-	isDue := now.Sub(current.Time) >= min(maxBaseInterval, a.Retention) || a.purgeCount > current.Base.PurgeCount ||
+	isDue := now.Sub(current.Time) >= min(maxBaseInterval, a.Retention) || a.passedPurgeCount > current.Base.PurgeCount ||
 		a.status.Newest.ChangeBytes >= max(minChangeBytes, changesPerBase*current.Base.GetSizeBytes())
 	if isDue && a.upload == nil && time.Now().After(a.nextUploadTime) {
 		a.startUpload(ctx)

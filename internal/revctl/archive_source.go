@@ -29,19 +29,22 @@ func (a *app) openArchiveSource(ctx context.Context, location string, readsLiveS
 		source, err = historysource.OpenArchive(ctx, stored, a.client)
 		if errors.Is(err, historysource.ErrForeignArchive) {
 			clusterErr = fmt.Errorf("%w; check --endpoints", err)
+		} else if !readsLiveState {
+			clusterErr = err // An error of the archive recurs below.
 		}
 	}
 	if clusterErr != nil && readsLiveState {
 		return fmt.Errorf("%w\nThis command compares the archive with the live state. "+
 			"history, changes, get and diff --to need no cluster", clusterErr)
 	} else if clusterErr != nil {
+		if source, err = historysource.OpenArchive(ctx, stored, nil); err == nil {
+			a.printNote("%s\nReading only the archive, which ends at %s.",
+				a.explainError(ctx, clusterErr), formatTime(source.GetEndTime()))
+		}
 		if a.client != nil {
 			_ = a.client.Close() // Every request has ended.
 		}
 		a.client = nil
-		if source, err = historysource.OpenArchive(ctx, stored, nil); err == nil {
-			a.printNote("%s\nReading only the archive, which ends at %s.", clusterErr, formatTime(source.GetEndTime()))
-		}
 	}
 	if err != nil {
 		return err

@@ -77,7 +77,7 @@ func generateKey(t *testing.T) (identityPath, recipient string) {
 func (f *fixture) runRevctl(expectedExitCode int, arguments ...string) (stdout, stderr string) {
 	f.Helper()
 	var output, notes bytes.Buffer
-	arguments = append(arguments, "--endpoints", strings.Join(f.endpoints, ","), "--dial-timeout=1m")
+	arguments = append([]string{"--endpoints=" + strings.Join(f.endpoints, ","), "--dial-timeout=1m"}, arguments...)
 	require.Equal(f, expectedExitCode, revctl.Run(f.ctx, arguments, nil, &output, &notes), "%s%s", &output, &notes)
 	return output.String(), notes.String()
 }

@@ -389,7 +389,23 @@ func TestPurgeReachesArchive(t *testing.T) {
 	f.putValues("/secret", "rotated")
 	f.putAndWait("third")
 	require.NotEmpty(t, processtest.FindSecrets(t, f.location, secrets))
+	cancel()
+	archiver.Wait()
+	// A killed archiver leaves files of the next point.
+	sequence := f.waitForStatus(func(archive.Status) bool { return true }).Newest.Sequence + 1
+	orphanKey := fmt.Sprintf("data/00000000/%012d-ORPHAN", sequence)
+	require.NoError(t, f.Store.CreateObject(f.ctx, orphanKey, []byte(secrets["change"])))
 	earlierKeys := listKeys(t, f.Store, "data", "")
+	ctx, cancel = context.WithCancel(f.ctx)
+	defer cancel()
+	archiver.Go(func() {
+		for ctx.Err() == nil {
+			if _, err := os.Stat(filepath.Join(f.location, "purges/00000000/000000000001")); err == nil {
+				_ = f.runArchiver(ctx, f.Store, time.Hour)
+			}
+			time.Sleep(pollInterval)
+		}
+	})
 
 	f.requireRevctlError("needs a positive --wait", "purge", "--all", "--yes", "--wait=0", "--archive", f.location)
 	stdout, _ := f.runRevctl(0, "purge", "--all", "--yes", "--archive", f.location)
@@ -440,4 +456,17 @@ func TestDamagedTableOrIndexIsNamed(t *testing.T) {
 	}
 	require.NoError(t, f.Store.DeleteObject(f.ctx, indexKey))
 	require.Equal(t, expected, f.runWithArchive("history", "/marker"))
+}
+
+func TestArchiveIsReadAloneWithoutQuorum(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Config{MemberCount: 3}, t.TempDir())
+	f.startArchiver()
+	f.putAndWait("first")
+	for _, member := range f.cluster.GetMembers()[1:] {
+		require.NoError(t, member.Kill())
+	}
+	stdout, stderr := f.runRevctl(0, f.withArchive("get", "/marker", "--command-timeout=1s", "--dial-timeout=1s")...)
+	require.Contains(t, stdout, "first")
+	require.Contains(t, stderr, "Reading only the archive")
 }
