@@ -207,3 +207,37 @@ func FuzzMergeVersions(f *testing.F) {
 		require.Empty(t, kube.DescribeChange(merged, repeated).Fields)
 	})
 }
+
+func TestRevertCoversLaterEffectsOfControllers(t *testing.T) {
+	f := startFixture(t)
+	f.putReplicaClaim(1, "")
+	request := kube.Request{Revision: f.putScaledStatefulSet(2), Prune: true}
+	request.LastReverted = f.putScaledStatefulSet(1)
+	f.putReplicaClaim(1, "", metav1.OwnerReference{APIVersion: "v1", Kind: "Pod", Name: "db-1", UID: "uid-db-1"})
+	f.deletePrefix(replicaClaimPrefix)
+	require.Equal(t, []string{"create persistentvolumeclaim/data-db-1", "update statefulset/db"},
+		listDecisions(f.makePlan(client.SelectPrefix(""), request)))
+
+	f.putDatabaseEndpoints("192.0.2.1", nil)
+	request.Revision, request.LastReverted = f.putDatabaseService(nil), f.putDatabaseService(databaseSelector)
+	f.putDatabaseEndpoints("192.0.2.2", controllerLabels)
+	f.putEndpointSlice("db-1", "db", endpointSliceController)
+	planned := f.makePlan(client.SelectPrefix(""), request)
+	require.Equal(t, []string{"update service/db", "delete endpointslice/db-1", "update endpoints/db"},
+		listDecisions(planned))
+	require.NoError(t, f.applyPlan(planned))
+	require.Equal(t, "192.0.2.1", f.getDatabaseAddress())
+}
+
+func TestRevertRefusesWriteDuringPlan(t *testing.T) {
+	f := startFixture(t)
+	injector := &deletionInjector{KV: f.client.KV, t: t, key: deploymentKey}
+	f.client.KV = injector
+	for readCount := int64(1); injector.remainingReads.Load() <= 0; readCount++ {
+		f.deletePrefix(deploymentKey)
+		request := f.putVersions(newDeployment("web:1", 1), newDeployment("web:2", 2), newDeployment("web:2", 3))
+		injector.remainingReads.Store(readCount)
+		planned := f.makePlan(client.SelectPrefix(""), request)
+		require.NotEqual(t, kube.ActionCreate, planned.Steps[0].Action, "deletion before read %d", readCount)
+	}
+}

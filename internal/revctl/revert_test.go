@@ -46,6 +46,16 @@ func TestRevertOfPlainKeys(t *testing.T) {
 	}
 }
 
+func TestRevertOfDeletionKeepsLaterPlainValue(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	deletionRevision := term.putValue("key", "old") + 1
+	term.deletePrefix("key")
+	lastRevision := term.putValue("key", "later")
+	term.requireFailure("cannot be restored safely", "revert %d --yes", deletionRevision)
+	term.requireSuccess("revert %d..%d --yes --wait 0", deletionRevision, lastRevision)
+	require.Equal(t, "old", term.listValues("key")["key"])
+}
+
 func TestPlanShowsValuesAndHidesSecrets(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{})
 	term.putNamespace("shop", "shop")

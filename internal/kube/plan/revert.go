@@ -29,6 +29,7 @@ func (s *Step) selectReverted(g *graph.Graph, request kube.Request) (isSelected 
 	}
 	s.Rule = RuleRevert
 	endRevision, live := request.LastReverted, g.FindLive(s.Key)
+	endVersion := g.FindAt(s.Key, endRevision).GetVersionAt(endRevision)
 	isDeletedInRange := func(object *graph.Incarnation) bool {
 		return object.IsDeletedAt(endRevision) || object.IsCascaded && object.BaseRevision < endRevision
 	}
@@ -37,7 +38,7 @@ func (s *Step) selectReverted(g *graph.Graph, request kube.Request) (isSelected 
 		if created == nil || live == nil || isDeletedInRange(created) {
 			return false
 		}
-		if s.MergedLive = live.GetLastVersion(); !s.MergedLive.IsEquivalent(created.GetVersionAt(endRevision)) {
+		if s.MergedLive = live.GetLastVersion(); !s.MergedLive.IsEquivalent(endVersion) {
 			s.MergeRefusal = "it was created in the reverted revisions, and has been changed since; " +
 				"exclude it, and delete it with kubectl"
 		}
@@ -65,10 +66,13 @@ func (s *Step) selectReverted(g *graph.Graph, request kube.Request) (isSelected 
 		s.Source, s.Incarnation, s.Deleted, s.Latest = nil, nil, nil, nil
 	case live == last:
 		s.mergeSource(request, cmp.Or(base, s.Source), live.GetLastVersion())
-	case live != nil && request.OverwriteRecreated:
-		// Of a holder that was created later, the reverted revisions have no version.
-		s.mergeSource(request, cmp.Or(g.FindAt(s.Key, endRevision).GetVersionAt(endRevision), live.GetLastVersion()),
-			live.GetLastVersion())
+	case live == nil:
+	case live.UID == "" || object.UID == "":
+		// Without UIDs, the evaluation cannot tell that another object has the key.
+		s.mergeSource(request, endVersion, live.GetLastVersion())
+	case request.OverwriteRecreated:
+		// A holder that was created later gets the whole old content.
+		s.mergeSource(request, cmp.Or(endVersion, live.GetLastVersion()), live.GetLastVersion())
 	}
 	return true
 }
@@ -93,7 +97,7 @@ func (s *Step) mergeSource(request kube.Request, base, live *kube.Entry) {
 	if s.MergedLive = live; live.IsTerminating() {
 		return
 	}
-	if old.Object == nil || base.Object == nil || live.Object == nil {
+	if old.Object == nil || base.GetObject() == nil || live.Object == nil {
 		if !base.IsEquivalent(live) {
 			s.MergeRefusal = fmt.Sprintf("it has been changed again, last in revision %d; restore discards that",
 				live.ModRevision)
