@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/plan"
@@ -49,11 +52,17 @@ func listFieldRecords(step *plan.Step, showSecrets bool) (records []fieldRecord)
 func (a *app) addValues(report *restoreReport, steps []*plan.Step, options restoreOptions) {
 	actionCounts := map[kube.Action]int{}
 	listsAll := options.isDryRun || a.format != formatTable
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, step := range steps {
 		if actionCounts[step.Action]++; actionCounts[step.Action] <= maxPlanRows || listsAll {
-			report.Steps[index].Values = listFieldRecords(step, options.showSecrets)
+			group.Go(func() error {
+				report.Steps[index].Values = listFieldRecords(step, options.showSecrets)
+				return nil
+			})
 		}
 	}
+	_ = group.Wait()
 }
 
 func (r *restoreReport) formatValues() string {

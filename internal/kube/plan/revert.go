@@ -3,7 +3,10 @@ package plan
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/graph"
@@ -13,6 +16,8 @@ import (
 type MergeState struct {
 	// MergedLive is the live version on which the step's result depends, or nil.
 	MergedLive *kube.Entry
+	// mergeBase is the version up to which the changes since Source are reversed. It is nil for an absent key.
+	mergeBase *kube.Entry
 	// IsSourceEdited is true if no revision has the value of Source. RetainedFields then differ from the old version.
 	IsSourceEdited bool
 	RetainedFields []string
@@ -65,24 +70,38 @@ func (s *Step) selectReverted(g *graph.Graph, request kube.Request) (isSelected 
 		s.LabelMatch.AddVersion(&request.Filter, request.Selection, s.Source)
 		s.Source, s.Incarnation, s.Deleted, s.Latest = nil, nil, nil, nil
 	case live == last:
-		s.mergeSource(request, cmp.Or(base, s.Source), live.GetLastVersion())
+		s.mergeBase, s.MergedLive = cmp.Or(base, s.Source), live.GetLastVersion()
 	case live == nil:
 	case live.UID == "" || object.UID == "":
 		// Without UIDs, the evaluation cannot tell that another object has the key.
-		s.mergeSource(request, endVersion, live.GetLastVersion())
+		s.mergeBase, s.MergedLive = endVersion, live.GetLastVersion()
 	case request.OverwriteRecreated:
 		// A holder that was created later gets the whole old content.
-		s.mergeSource(request, cmp.Or(endVersion, live.GetLastVersion()), live.GetLastVersion())
+		s.mergeBase, s.MergedLive = cmp.Or(endVersion, live.GetLastVersion()), live.GetLastVersion()
 	}
 	return true
 }
 
-// keepLiveFields applies Request.KeptFields to a step of rule 2.
-func (s *Step) keepLiveFields(g *graph.Graph, request kube.Request) {
-	live := g.FindLive(s.Key)
-	if s.Source != nil && live != nil && (!s.IsAbsent() || request.OverwriteRecreated) {
-		s.mergeSource(request, live.GetLastVersion(), live.GetLastVersion())
+// mergeSources gives the sources of selected steps the later changes and the kept fields of their live objects.
+func mergeSources(g *graph.Graph, request kube.Request, steps []*Step) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, step := range steps {
+		if step.Source == nil {
+			continue
+		}
+		if len(request.KeptFields) > 0 && step.Rule == RuleRestore && (!step.IsAbsent() || request.OverwriteRecreated) {
+			step.MergedLive = g.FindLive(step.Key).GetLastVersion()
+			step.mergeBase = step.MergedLive
+		}
+		if step.MergedLive != nil && !step.MergedLive.IsTerminating() {
+			group.Go(func() error {
+				step.mergeSource(request)
+				return nil
+			})
+		}
 	}
+	_ = group.Wait()
 }
 
 // hasUserChange reports whether two versions of ref differ in more than what controllers maintain.
@@ -91,12 +110,9 @@ func hasUserChange(ref kube.Ref, old, current *kube.Entry) bool {
 		ref.IsCustom() && old.Object != nil && kube.HasUserStatusChange(old.Object, current.Object)
 }
 
-// mergeSource replaces Source with live, without the changes from Source to base.
-func (s *Step) mergeSource(request kube.Request, base, live *kube.Entry) {
-	old := s.Source
-	if s.MergedLive = live; live.IsTerminating() {
-		return
-	}
+// mergeSource replaces Source with MergedLive, without the changes from Source to mergeBase.
+func (s *Step) mergeSource(request kube.Request) {
+	old, base, live := s.Source, s.mergeBase, s.MergedLive
 	if old.Object == nil || base.GetObject() == nil || live.Object == nil {
 		if !base.IsEquivalent(live) {
 			s.MergeRefusal = fmt.Sprintf("it has been changed again, last in revision %d; restore discards that",

@@ -41,11 +41,9 @@ func SelectSteps(g *graph.Graph, request kube.Request) (steps []*Step) {
 			}
 			step.ReplacesLive = step.ReplacesLive && step.LabelMatch.MayMatch()
 		}
-		if len(request.KeptFields) > 0 && step.Rule == RuleRestore {
-			step.keepLiveFields(g, request)
-		}
 		steps = append(steps, step)
 	}
+	mergeSources(g, request, steps)
 	for _, key := range slices.Sorted(maps.Keys(request.Includes)) {
 		steps = append(steps, newIncludedStep(g, request, key))
 	}
