@@ -19,6 +19,9 @@ The cost is one HTTP request for each of the planner's reads, and that a hidden 
 two places, for which the server reads the full graph and returns one reason for each write: a hidden dependent would be lost,
 and a hidden owner would lose its reference. Stubs for hidden objects would have revealed the names of Secrets.
 
+Creating owners first would supply their UIDs without a later update, but an operator could then generate a new password
+before the old Secret returns. So data comes first, as in revctl.
+
 ## Authorization
 
 - Visibility is a function of the key and the revision. A revision outside the lifetimes of the live Namespace's UID needs
@@ -47,6 +50,9 @@ The range of three runs in milliseconds, with the start of the programs:
 | `undelete --dry-run` of one ConfigMap | 811 to 990 | 184 to 362 |
 | `undelete --dry-run` of the namespace | 731 to 901 | 161 to 243 |
 
+With that history only in an archive, after a purge of the window, the plugin's runs of these commands took 164 to 880 ms.
+A window with an hour of a storm was not measured.
+
 `diff` of a set made two requests for each key, and took 1,039 to 1,187 ms. In batches it takes 254 to 295 ms, alternately timed.
 An undelete makes about 35 requests in sequence, 11 of them to find the namespace's resources, so a distant user waits
 35 round trips more. Those 11 are the next thing to remove.
@@ -55,7 +61,7 @@ An undelete makes about 35 requests in sequence, 11 of them to find the namespac
 
 - That `?dryRun=All` makes any request a dry run. The API server ignores the parameters of a DELETE that has a body, so the
   check of a plan deleted the pruned objects before the confirmation. The end-to-end test found it by the count of changes.
+- That a dry run finds a taken cluster IP. It does not, and the failed create then ended every repetition of the plan.
 - That the planner's rule for claims suffices. It saw no volume, so it would have skipped a replica's claim and recreated the
   StatefulSet with an empty one. The refusal of bound claims now precedes that rule.
 - That a reduced Namespace object is harmless at any revision. It showed when an earlier one had existed.
-- That owners can be created first, with the UIDs in hand. An operator would generate a new password before the old Secret returned.

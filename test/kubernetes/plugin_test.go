@@ -109,6 +109,12 @@ kubectl delete configmap/deleted service/web && kubectl create configmap added`)
 	require.Equal(user.t, "changed:blue deleted: web:"+address, user.getField(query, template))
 	user.runUndoCommand(output, "--wait 0")
 	require.Equal(user.t, "added: changed:red", user.getField(query, template))
+
+	admin.runScript("kubectl create service clusterip holder -n default --tcp=80 --clusterip " + address)
+	output = user.runScript("kubectl rewind undelete service/web --yes --wait 0 2>&1")
+	require.Contains(user.t, output, "gets a new cluster IP")
+	require.NotContains(user.t, output, "holder")
+	require.NotContains(user.t, []string{address, ""}, user.getField("service/web", "{.spec.clusterIP}"))
 }
 
 // applyOwnedObject creates an object without content, whose only owner is owner.

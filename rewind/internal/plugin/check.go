@@ -82,7 +82,7 @@ func (g *Gateway) findRejections(ctx context.Context, planned *apply.Plan) (map[
 		delete(laterUIDs, step.NewUID)
 		var laterOwners []metav1.OwnerReference
 		if step.Action == kube.ActionCreate {
-			_, laterOwners, _ = buildCreate(step, laterUIDs) // sendDryRuns returns the same error.
+			_, laterOwners, _ = buildCreate(step, laterUIDs, false) // sendDryRuns returns the same error.
 		}
 		group.Go(func() error {
 			results[index] = g.sendDryRuns(ctx, step, uids, len(laterOwners) > 0)
@@ -111,7 +111,7 @@ func (g *Gateway) sendDryRuns(ctx context.Context, step *plan.Step, uids uidTabl
 		})
 		return err
 	}
-	write, _, err := buildCreate(step, uids)
+	write, _, err := buildCreate(step, uids, false)
 	if err == nil {
 		_, err = g.sendRequest(ctx, write, true)
 	}

@@ -87,11 +87,16 @@ func decodePlannedObject(step *plan.Step) (*kube.Object, error) {
 	return kube.Decode(step.Key, step.Value)
 }
 
-// buildCreate also returns the references to the owners that are created later, which the request omits.
-func buildCreate(step *plan.Step, uids uidTable) (write apiRequest, laterOwners []metav1.OwnerReference, err error) {
+// buildCreate also returns the references to the owners that are created later, which the request omits. With
+// releasesClusterIPs, a Service gets new ones.
+func buildCreate(
+	step *plan.Step,
+	uids uidTable,
+	releasesClusterIPs bool,
+) (write apiRequest, laterOwners []metav1.OwnerReference, err error) {
 	object, err := decodePlannedObject(step)
-	if err == nil && object.IsJob() {
-		object, err = removeGeneratedSelector(step, object)
+	if err == nil && (object.IsJob() || releasesClusterIPs) {
+		object, err = convertToManifest(step, object)
 	}
 	if err != nil {
 		return write, nil, err
@@ -110,13 +115,13 @@ func buildCreate(step *plan.Step, uids uidTable) (write apiRequest, laterOwners 
 	return apiRequest{method: http.MethodPost, ref: step.Ref, object: object, body: body}, laterOwners, err
 }
 
-// removeGeneratedSelector returns job without the selector and the labels that the API server derives from the UID.
-func removeGeneratedSelector(step *plan.Step, job *kube.Object) (*kube.Object, error) {
-	manifest, err := job.BuildManifest(step.Ref)
+// convertToManifest returns object without what the API server has assigned, such as a Job's selector.
+func convertToManifest(step *plan.Step, object *kube.Object) (*kube.Object, error) {
+	manifest, err := object.BuildManifest(step.Ref)
 	if err != nil {
 		return nil, err
 	}
-	manifest["metadata"].(map[string]any)["ownerReferences"] = job.Metadata.GetOwnerReferences()
+	manifest["metadata"].(map[string]any)["ownerReferences"] = object.Metadata.GetOwnerReferences()
 	value, err := json.Marshal(manifest)
 	if err != nil {
 		return nil, err

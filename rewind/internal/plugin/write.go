@@ -84,7 +84,7 @@ func (w *planWriter) recordRevision(revision int64, isAttachment bool) {
 
 func (w *planWriter) writeStep(ctx context.Context, step *plan.Step) (err error) {
 	if step.Action == kube.ActionCreate {
-		step.WrittenRevision, err = w.createObject(ctx, step)
+		step.WrittenRevision, err = w.createObject(ctx, step, false)
 	} else {
 		step.WrittenRevision, step.IsDropped, err = w.changeObject(ctx, step, false,
 			func(live *kube.Entry) (apiRequest, error) { return buildChange(step, live, w.uids) })
@@ -103,13 +103,18 @@ func (w *planWriter) writeStep(ctx context.Context, step *plan.Step) (err error)
 	return err
 }
 
-func (w *planWriter) createObject(ctx context.Context, step *plan.Step) (revision int64, err error) {
-	write, laterOwners, err := buildCreate(step, w.uids)
+// createObject gives a Service new cluster IPs if its old ones are taken, which neither the view nor a dry run shows.
+func (w *planWriter) createObject(ctx context.Context, step *plan.Step, releasesClusterIPs bool) (int64, error) {
+	write, laterOwners, err := buildCreate(step, w.uids, releasesClusterIPs)
 	if err != nil {
 		return 0, err
 	}
 	created, err := w.sendRequest(ctx, write, false)
-	if err != nil {
+	cause, _ := apierrors.StatusCause(err, metav1.CauseTypeFieldValueInvalid)
+	if step.Ref.Path == kube.PathServices && cause.Field == "spec.clusterIPs" && !releasesClusterIPs {
+		_, _ = fmt.Fprintf(w.Warnings, "Warning: %q gets a new cluster IP, because its old one is taken.\n", step.Ref)
+		return w.createObject(ctx, step, true)
+	} else if err != nil {
 		return 0, err
 	}
 	if w.uids[step.NewUID] = created.UID; len(laterOwners) > 0 {
