@@ -86,14 +86,15 @@ func (p *ControlPlane) StartAPIServer(ctx context.Context, extraArguments ...str
 }
 
 // StartControllers starts kube-controller-manager, and waits until the namespace default has its ServiceAccount.
-func (p *ControlPlane) StartControllers(ctx context.Context) error {
+// extraArguments override its other flags.
+func (p *ControlPlane) StartControllers(ctx context.Context, extraArguments ...string) error {
 	const readinessPath = "/api/v1/namespaces/default/serviceaccounts/default"
-	return p.startProgram(ctx, "kube-controller-manager", readinessPath, []string{
+	return p.startProgram(ctx, "kube-controller-manager", readinessPath, append([]string{
 		"--kubeconfig=" + p.Kubeconfig, "--secure-port=0", "--root-ca-file=" + p.certificates.CAFile,
 		"--service-account-private-key-file=" + p.certificates.KeyFile,
 		"--flex-volume-plugin-dir=" + filepath.Join(p.directory, "plugins"),
 		"--kube-api-qps=500", "--kube-api-burst=1000", "--concurrent-namespace-syncs=20",
-	})
+	}, extraArguments...))
 }
 
 // startProgram starts program, and waits until the API server answers a request for readinessPath.
