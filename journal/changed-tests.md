@@ -89,7 +89,7 @@ These tests named mechanisms that [no longer exist](relay.md). `test/leases` cov
 | `TestFallbackDoesNotRepeatRenewalThatItsOnlyServerRedirects` | Holds only for a relayed renewal, in the latter test. The first server repeats it |
 | `TestProxyWaitsForSlowFallbackAfterRedirectOfItsMember` | `TestProxyWithoutLeaderWaitsForSlowRenewal` |
 | `TestProxySendsRepeatedRenewalOnItsLinkIfItsFallbackCannotConnect`, and the expected failure `TestRepeatedRenewalDoesNotWaitForConnectingFallback` | `TestProxyThatCanOpenNoSecondConnectionRenewsForAnotherProxy` passes |
-| `TestRenewerTakesResetOfItsStreamForRedirect` | `TestProxyRedirectsRenewalThatItsUpstreamProxyRefuses` asserts the code, not the text |
+| `TestRenewerTakesResetOfItsStreamForRedirect` | `TestProxyRedirectsRenewalWhileItsUpstreamProxyReachesNoLeader`. A relay's call is no longer reset |
 | `TestRenewalStreamSkipsDisconnectedProxyInSameAttempt` | The proxy first learns from one renewal that it reaches no leader |
 | `TestRenewalThatTwoStreamsAnswerHasOneResult` | Waits for two proposals instead of two connections. It also replaces `TestResponseOfLateServerCountsOnce` |
 | `TestEndpointThatHasJustFailedFollowsThoseThatWereLate` | The same order, on `RouteSet` |

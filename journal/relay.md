@@ -37,6 +37,28 @@ Lost leases in 456 seeds, about 7,000 leases of each TTL. None of 10 s was lost.
 The gain is largest for a proxy that cannot send (22 to 36 losses against none), which the echo detected only after 2 s. The cost is on a proxy's link
 whose delay keeps rising, where the leases of 5 s were lost, or that stalls for a second: the probe is overdue although the answer is on its way, and the redirect costs the client 500 ms and that answer.
 
+A renewal can wait up to 6 ms for its batch. Through one proxy on a busy host, in three alternating runs, back-to-back renewals took a median of
+1.4 to 1.6 ms instead of 0.4 to 0.6, 200 streams made 20,000 to 22,000 a second instead of 35,000 to 43,000, and a burst of 50,000 took 0.55 to
+0.58 s instead of 0.62 to 0.67.
+
+### Two faults at once
+
+A variant of the test injected a second fault within 3 s, on five members. It found that members refused every stream for up to 30 s after an
+election on slow links: each reset the others' probes, and none repeated its own barrier. A relay's call is now never reset, and the barrier is
+repeated. Afterwards, in 160 seeds whose first fault slows all disks or all links between members:
+
+| Design | 2 s | 3 s | 5 s | 10 s |
+|---|--:|--:|--:|--:|
+| Shared streams | 909 | 316 | 125 | 12 |
+| **Batches** | 877 | 345 | 154 | 1 |
+| A fast probe does not lower the round trip | 822 | 303 | 163 | 1 |
+| A new leader restarts the probe's timeout | 838 | 331 | 133 | 8 |
+
+One slow election loses up to 17 leases of a TTL at once, so these differences are probably noise, and neither variant was kept. The variant is
+not in CI, because no design keeps every lease of 10 s in it.
+
+### Earlier proxies
+
 Heartbeats are no longer forwarded. A proxy of c534272 whose only member is catching up, or has no leader, therefore renews nothing
 meanwhile. One with several members, and every member of c534272, is unaffected.
 

@@ -252,7 +252,7 @@ func (c *txnCall) startTxn(txn *streamedTxn) {
 }
 
 func (c *txnCall) checkTxn(command []byte) (checked mvcc.CheckedTxn, err error) {
-	err = c.interceptHeaders(pb.KV_Txn_FullMethodName, admission.GetClient(c.ctx))
+	err = c.interceptHeaders(pb.KV_Txn_FullMethodName, admission.GetClient(c.ctx), nil)
 	if err == nil && !c.Backend.GetStatus().IsServing {
 		err = status.ErrWriteNotSent // A goroutine for each refusal would delay the member that is catching up.
 	}

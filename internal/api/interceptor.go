@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
@@ -46,8 +47,8 @@ type interceptor struct {
 }
 
 // interceptHeaders runs on a connection's reader, so a call that it refuses costs no goroutine and no decoding.
-func (i *interceptor) interceptHeaders(method string, client *admission.Client) error {
-	if method == pb.Lease_LeaseKeepAlive_FullMethodName && i.shouldRefuseRenewals() {
+func (i *interceptor) interceptHeaders(method string, client *admission.Client, fields []hpack.HeaderField) error {
+	if method == pb.Lease_LeaseKeepAlive_FullMethodName && i.shouldRefuseRenewals(fields) {
 		return grpcserver.ErrRefusedStream
 	}
 	if i.calls.AdmitHeaders(methodPolicies[method].isWrite, client) {

@@ -2,10 +2,12 @@ package api
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/net/http2/hpack"
 
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
@@ -85,25 +87,35 @@ func (p *leaderProbe) hasRecentSuccess() bool {
 
 // confirmLeader returns nil once this member, or a server that its Renewer reaches, has confirmed a read barrier.
 func (s *service) confirmLeader(ctx context.Context) error {
+	confirmLocally := func(ctx context.Context) error {
+		if !s.Backend.GetStatus().IsServing {
+			return errNotServing
+		}
+		return s.Backend.WaitForReadIndex(ctx)
+	}
+	switch {
+	case s.Proxy != nil:
+		return s.Renewer.ProbeLeader(ctx)
+	case !s.canRelayRenewals(ctx):
+		return confirmLocally(ctx)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var probes []func(context.Context) error
-	if s.Proxy == nil && s.Backend.GetStatus().IsServing {
-		probes = append(probes, s.Backend.WaitForReadIndex)
-	}
-	if s.canRelayRenewals(ctx) {
-		probes = append(probes, s.Renewer.ProbeLeader)
-	}
-	results, err := make(chan error, len(probes)), errNotServing
-	for _, probe := range probes {
-		go func() { results <- probe(ctx) }()
-	}
-	for range probes {
-		if err = <-results; err == nil {
-			break
+	relayedResult := make(chan error, 1)
+	go func() {
+		err := s.Renewer.ProbeLeader(ctx)
+		if relayedResult <- err; err == nil {
+			cancel()
+		}
+	}()
+	for confirmLocally(ctx) != nil {
+		select {
+		case err := <-relayedResult:
+			return err
+		case <-time.After(minProbeInterval):
 		}
 	}
-	return err
+	return nil
 }
 
 // canRelayRenewals is false for a call that another member has forwarded.
@@ -123,8 +135,12 @@ func (s *service) canRenewOnOtherServer(ctx context.Context, method string) bool
 // shouldRefuseRenewals reports that a new stream would be redirected. gRPC repeats a refused call on its next endpoint
 // unless the client has already used the stream. After an error, clientv3 waits 500 ms and can select this server
 // again.
-func (s *service) shouldRefuseRenewals() bool {
-	if !s.leaderProbe.isOverdue() {
+// A relay's call is exempt: the probes of servers that refuse each other would keep failing.
+func (s *service) shouldRefuseRenewals(fields []hpack.HeaderField) bool {
+	isRelayed := slices.ContainsFunc(fields, func(field hpack.HeaderField) bool {
+		return field.Name == rpcmeta.RenewalPathKey
+	})
+	if isRelayed || !s.leaderProbe.isOverdue() {
 		return false
 	}
 	s.leaderProbe.startProbe(s.confirmLeader)

@@ -191,6 +191,40 @@ func TestFollowerThatCannotSendRefusesNextRenewalStream(t *testing.T) {
 	require.Eventually(t, func() bool { return renewOnNewStream(follower) == nil }, testTimeout, observationPeriod)
 }
 
+// blockedRenewer has a probe that lasts until done is closed.
+type blockedRenewer struct {
+	silentRenewer
+	done <-chan struct{}
+}
+
+func (r *blockedRenewer) ProbeLeader(context.Context) error {
+	<-r.done
+	return status.ErrWriteNotSent
+}
+
+func TestFollowerAcceptsRenewalsOnceItReachesLeaderAlthoughItsRelayedProbeContinues(t *testing.T) {
+	follower := startServerWithLease(t, api.Config{Renewer: &blockedRenewer{done: t.Context().Done()}}, 2)
+	follower.backend.dropsProposals.Store(true)
+	follower.backend.isLeaderUnreachable.Store(true)
+	requireRedirect(t, follower)
+	follower.backend.dropsProposals.Store(false)
+	follower.backend.isLeaderUnreachable.Store(false)
+	require.Eventually(t, func() bool { return renewOnNewStream(follower) == nil }, testTimeout, observationPeriod)
+}
+
+func TestFollowerThatRefusesRenewalStreamsAcceptsCallOfRelay(t *testing.T) {
+	follower := startServerWithLease(t, api.Config{Renewer: &connectingRenewer{}}, 2)
+	follower.backend.dropsProposals.Store(true)
+	follower.backend.isLeaderUnreachable.Store(true)
+	requireRedirect(t, follower)
+	follower.ctx = metadata.AppendToOutgoingContext(follower.ctx, rpcmeta.RenewalPathKey, "downstream")
+	initialCount := follower.backend.queuedProposalCount.Load()
+	require.NoError(t, follower.openRenewalStream(t).Send(&pb.LeaseKeepAliveRequest{ID: renewedLeaseID}))
+	require.Eventually(t, func() bool {
+		return follower.backend.queuedProposalCount.Load() > initialCount
+	}, testTimeout, time.Millisecond)
+}
+
 // renewOnNewStream requires a leader, as clientv3 does.
 func renewOnNewStream(server *testServer) error {
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(server.ctx))
@@ -384,9 +418,9 @@ func TestClientLeavesFollowerThatCannotSend(t *testing.T) {
 	}
 }
 
-func TestProxyRedirectsRenewalThatItsUpstreamProxyRefuses(t *testing.T) {
+func TestProxyRedirectsRenewalWhileItsUpstreamProxyReachesNoLeader(t *testing.T) {
 	proxy, _ := startRenewingProxy(t, startDisconnectedProxy(t))
-	require.Equal(t, codes.Unavailable, grpcstatus.Code(renewOnNewStream(proxy)))
+	requireRedirect(t, proxy)
 }
 
 func TestFallbackRenewsWhileProposalBlocks(t *testing.T) {

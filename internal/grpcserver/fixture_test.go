@@ -67,7 +67,8 @@ func newTestServer(t *testing.T) *testServer {
 	s.handleUnary = func(_ context.Context, request mem.BufferSlice) (any, error) { return request, nil }
 	s.Server = NewServer(Config{
 		Codec: wire.Codec{}, MaxReceiveBytes: maxRequestBytes, OverloadError: errOverloaded, Registerer: s.registry,
-		AdmitCall: func(string, *admission.Client) error { return nil }, RecordRefusal: func(string, error) {}, StallTimeout: 3 * time.Second,
+		AdmitCall:     func(string, *admission.Client, []hpack.HeaderField) error { return nil },
+		RecordRefusal: func(string, error) {}, StallTimeout: 3 * time.Second,
 		PaceReader:         func() {},
 		FinishDeferredWork: func() {},
 		ReserveRequest: func(_ *Stream, sizeBytes int) (func(), error) {

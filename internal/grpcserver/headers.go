@@ -75,7 +75,7 @@ func (s *Stream) openCall(frame *http2.MetaHeadersFrame) error {
 		return c.server.config.OverloadError
 	}
 	c.mutex.Unlock()
-	refusal := c.server.config.AdmitCall(s.method.info.FullMethod, s.client.identity)
+	refusal := c.server.config.AdmitCall(s.method.info.FullMethod, s.client.identity, frame.RegularFields())
 	c.mutex.Lock()
 	if refusal != nil && c.server.getShedEpoch() == 0 || s.isClosed {
 		return refusal

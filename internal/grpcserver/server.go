@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/net/http2/hpack"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
@@ -42,7 +43,7 @@ type Config struct {
 	UnaryInterceptor  grpc.UnaryServerInterceptor
 	StreamInterceptor grpc.StreamServerInterceptor
 	// AdmitCall runs on the connection's reader when the headers of a call arrive. An error refuses the call.
-	AdmitCall func(method string, client *admission.Client) error
+	AdmitCall func(method string, client *admission.Client, fields []hpack.HeaderField) error
 	// PaceReader runs on a reader after each pacingBytes of input, and may block it. It does not for a forwarding member.
 	PaceReader func()
 	// FinishDeferredWork follows each batch of DeferredWork, on its goroutine.

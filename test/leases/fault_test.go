@@ -110,9 +110,10 @@ func (c *cluster) findLeader() *host {
 	return nil
 }
 
-// selectMember prefers the leader.
+// selectMember returns the leader with a probability of one half, whichever member that is.
 func (c *cluster) selectMember(random *rand.Rand) *host {
-	return selectElement(random, append(slices.Clone(c.members), c.findLeader()))
+	leaderIndex, offset := slices.Index(c.members, c.findLeader()), 1+random.IntN(len(c.members)-1)
+	return c.members[(leaderIndex+random.IntN(2)*offset)%len(c.members)]
 }
 
 func (c *cluster) selectProxy(random *rand.Rand) *host {
