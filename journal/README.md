@@ -118,5 +118,6 @@ Each entry records a design decision: the problem, the options with their measur
 - [archive](archive.md): The archive: a base, and then events.
 - [fleet-tools](fleet-tools.md): Releases, `revctl doctor` and `revctl kubeadm`.
 - [kubectl-rewind](kubectl-rewind.md): Rewinding with namespaced RBAC, on a filtered view of the store.
+- [cancel-deletion](cancel-deletion.md): Keeping objects whose deletion is stuck.
 - [rewind-planner](rewind-planner.md): Planning rewinds by rules on a graph of incarnations.
 - [users-and-roles](users-and-roles.md): Users, roles, locks and elections.

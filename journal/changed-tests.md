@@ -57,7 +57,7 @@ Each of these fails with the named change, which was then reverted.
 | A child whose name is in use no longer excuses the recreation of its controlled owner | Stricter |
 | An object that is no data need not be recreated if the request prunes all its owners (seed 3057374) | No plan could pass: the oracle required the object and the prune, and forbade both a dependent without owners and its collection |
 | A Job is a scheduled run by its owners before its deletion, not by those of its last version (seed 3091716) | As the rules define parents. The plan is still wrong for that history, and now has its twin |
-| The restore of a CRD need not recreate an object that its Namespace had deleted before that CRD (seed 4067278) | The requirement was meant for the cascade of the restored container. The Namespace was absent, so no plan could write the object |
+| The restore of a CRD need not recreate an object that its Namespace had deleted before that CRD (seed 4067278), nor any if that CRD was absent at the revision | The requirement was meant for the cascade of the restored container. The Namespace was absent, so no plan could write the object |
 
 ## Incarnation numbers
 

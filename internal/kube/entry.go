@@ -79,7 +79,7 @@ func (e *Entry) ListOwners() []metav1.OwnerReference {
 	return e.Object.Metadata.GetOwnerReferences()
 }
 
-// IsTerminating reports whether the version is decodable and has a deletionTimestamp.
+// IsTerminating reports whether the version is decodable, and its deletion has begun.
 func (e *Entry) IsTerminating() bool { return e.GetObject() != nil && e.Object.IsTerminating() }
 
 // SatisfiesReference reports whether the version is the object with uid, and is not terminating. An undecodable one is

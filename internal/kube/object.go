@@ -95,8 +95,11 @@ func decodeJSON(key string, value []byte) (*Object, error) {
 	return &Object{Kind: partial.GroupVersionKind(), Metadata: &partial.ObjectMeta, Value: value}, nil
 }
 
-// IsTerminating reports whether the object's deletion has begun.
-func (o *Object) IsTerminating() bool { return o.Metadata.GetDeletionTimestamp() != nil }
+// IsTerminating reports whether the object's deletion has begun. That includes a result of SuspendDeletion, which has
+// only a grace period.
+func (o *Object) IsTerminating() bool {
+	return o.Metadata.GetDeletionTimestamp() != nil || o.Metadata.GetDeletionGracePeriodSeconds() != nil
+}
 
 // convertTo fills target as encoding/json does, whichever encoding the object is stored in.
 func (o *Object) convertTo(target any) error {

@@ -35,6 +35,8 @@ type Request struct {
 	Includes map[string]int64
 	// OverwriteRecreated gives the live object that holds the name of an absent one the content of that one.
 	OverwriteRecreated bool
+	// CancelDeletion makes an undelete also keep the objects that are still terminating.
+	CancelDeletion bool
 	// SkipConflicts leaves a name to the live object that holds it.
 	SkipConflicts bool
 	// ThroughAPI plans writes that are sent to the API server, which encrypts them, and which gives each created object

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
@@ -36,15 +38,21 @@ const (
 	largeNamespaceCount = 10
 )
 
-// newBenchmarkPut returns a write of about 2 KB. One object in a hundred is a Service, and the others are ConfigMaps,
-// Secrets and Deployments.
+// getFirstIndex returns the index of the first object of a namespace other than team-0.
+func getFirstIndex(team int) int { return (team + largeNamespaceCount - 1) * objectsPerNamespace }
+
 func newBenchmarkPut(index, version int) clientv3.Op {
+	return newObjectPut(newBenchmarkObject(index, version))
+}
+
+// newBenchmarkObject returns an object of about 2 KB. One in a hundred is a Service, and the others are ConfigMaps,
+// Secrets and Deployments.
+func newBenchmarkObject(index, version int) (key string, object runtime.Object) {
 	metadata := kubetest.NewMetadata(fmt.Sprint("object-", index))
 	metadata.Namespace = fmt.Sprint("team-", max(index/objectsPerNamespace-largeNamespaceCount+1, 0))
 	metadata.Labels = map[string]string{"version": fmt.Sprint(version), "release": fmt.Sprint(index % 10)}
 	metadata.Annotations = map[string]string{"text": strings.Repeat(fmt.Sprintf("%x ", rand.NewPCG(uint64(index), 0).Uint64()), 110)}
 	var path string
-	var object runtime.Object
 	switch {
 	case index%100 == 0:
 		clusterIP := fmt.Sprintf("10.96.%d.%d", index/100/256, index/100%256)
@@ -57,7 +65,7 @@ func newBenchmarkPut(index, version int) clientv3.Op {
 		metadata.Generation = int64(version + 1)
 		path, object = "deployments", &appsv1.Deployment{ObjectMeta: metadata}
 	}
-	return newObjectPut(fmt.Sprintf("/registry/%s/%s/%s", path, metadata.Namespace, metadata.Name), object)
+	return fmt.Sprintf("/registry/%s/%s/%s", path, metadata.Namespace, metadata.Name), object
 }
 
 func newObjectPut(key string, object runtime.Object) clientv3.Op {
@@ -127,6 +135,33 @@ func BenchmarkLargeStore(b *testing.B) {
 		version++
 		writeAll(b, connection, largeNamespaceCount*objectsPerNamespace, func(index int) clientv3.Op { return newBenchmarkPut(index, version) })
 	}
+	// The deletion of team-8 is held by the finalizers of its Services.
+	deleteStuck := sync.OnceFunc(func() {
+		namespace := &corev1.Namespace{ObjectMeta: kubetest.NewMetadata("team-8")}
+		namespace.Namespace, namespace.DeletionTimestamp = metav1.NamespaceNone, new(metav1.Now())
+		writeAll(b, connection, 1,
+			func(int) clientv3.Op { return newObjectPut("/registry/namespaces/team-8", namespace) })
+		writeAll(b, connection, objectsPerNamespace, func(offset int) clientv3.Op {
+			key, object := newBenchmarkObject(getFirstIndex(8)+offset, 1)
+			service, isService := object.(*corev1.Service)
+			if !isService {
+				return clientv3.OpDelete(key)
+			}
+			service.DeletionTimestamp, service.Finalizers = namespace.DeletionTimestamp, []string{"example.com/cleanup"}
+			return newObjectPut(key, service)
+		})
+	})
+	reinstall := sync.OnceFunc(func() {
+		writeAll(b, connection, objectsPerNamespace, func(offset int) clientv3.Op {
+			key, _ := newBenchmarkObject(getFirstIndex(9)+offset, 2)
+			return clientv3.OpDelete(key)
+		})
+		writeAll(b, connection, objectsPerNamespace, func(offset int) clientv3.Op {
+			key, object := newBenchmarkObject(getFirstIndex(9)+offset, 2)
+			object.(metav1.Object).SetUID(types.UID(fmt.Sprint("reinstalled-", offset)))
+			return newObjectPut(key, object)
+		})
+	})
 	for _, test := range []struct {
 		name, command, expectedText string
 		prepare                     func()
@@ -161,6 +196,8 @@ func BenchmarkLargeStore(b *testing.B) {
 		{"PlanFromBackup", "restore ns/team-7 --dry-run --from-backup " + backupPath + " --at " + since, " update, 1 unchanged", nil},
 		{"PlanOldObjectUndelete", "undelete cm/object-10002 -n team-1 --dry-run", "Plan: ", nil},
 		{"PlanOldNamespaceUndelete", "undelete ns/team-2 --dry-run", "Plan: 1 create", nil},
+		{"PlanCancellation", "undelete ns/team-8 --cancel-deletion --dry-run", "990 create, 11 update", deleteStuck},
+		{"PlanOverwrite", "restore ns/team-9 --overwrite-recreated --dry-run --at " + since, " 1000 update", reinstall},
 		{"UndeleteNamespace", "undelete ns/team-0 --wait 0", "Applied 10001 changes", deleteNamespace},
 		{"RestoreNamespace", "restore ns/team-0 --wait 0 --at " + since, "Applied 10000 changes", updateNamespace},
 	} {

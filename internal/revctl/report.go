@@ -62,6 +62,8 @@ type restoreReport struct {
 	// Omissions are the other deleted children of the recreated objects.
 	Omissions []stepRecord   `json:"omissions,omitempty"`
 	Choices   []choiceRecord `json:"choices,omitempty"`
+	// Finalizers are listed only with --cancel-deletion.
+	Finalizers []finalizerRecord `json:"finalizers,omitempty"`
 	// Revisions are the revisions written, one for each key, in ascending order.
 	Revisions     []int64     `json:"revisions,omitempty"`
 	Undo          string      `json:"undo,omitempty"`
@@ -117,7 +119,7 @@ func (r *restoreReport) formatPlan() string {
 	if omittedCount > 0 {
 		fmt.Fprintf(&text, "Not listed: %s. --dry-run lists all.\n", formatCount(omittedCount, "more key"))
 	}
-	text.WriteString(r.formatValues())
+	text.WriteString(r.formatValues() + r.formatFinalizers())
 	var totals []string
 	for _, action := range []kube.Action{kube.ActionCreate, kube.ActionUpdate, kube.ActionDelete, kube.ActionChoice, kube.ActionConflict, kube.ActionSkip, kube.ActionUnchanged} {
 		if count := actionCounts[action]; count > 0 {

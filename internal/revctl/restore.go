@@ -28,6 +28,9 @@ Other keys are restored byte for byte. All changes are written or none, each in 
 ` + targetHelp + "\n\n" + timeHelp
 
 type restoreOptions struct {
+	// isSuspended is true for the plan that follows SuspendDeletions, and isApproved if it equals the one before.
+	isSuspended, isApproved bool
+
 	target                             targetFlags
 	request                            kube.Request
 	includes                           []string
@@ -91,13 +94,18 @@ func (a *app) newUndeleteCommand() *cobra.Command {
 	options := restoreOptions{request: kube.Request{Undelete: true}}
 	var since string
 	command := &cobra.Command{
-		Use:     "undelete TARGET",
-		Short:   "Recreate deleted keys or objects",
-		Long:    "Recreate deleted keys or objects from their last version. Live ones are left as they are.\n\n" + restoreHelp,
-		Example: "  revctl undelete secret/db -n shop\n  revctl undelete namespace/shop\n  revctl undelete -n shop --since 5m",
-		Args:    requireArguments(0, 2),
+		Use:   "undelete TARGET",
+		Short: "Recreate deleted keys or objects",
+		Long: "Recreate deleted keys or objects from their last version. Live ones are left as they are.\n\n" +
+			restoreHelp,
+		Example: "  revctl undelete secret/db -n shop\n  revctl undelete namespace/shop\n" +
+			"  revctl undelete -n shop --since 5m\n  revctl undelete namespace/shop --cancel-deletion",
+		Args: requireArguments(0, 2),
 	}
 	options.registerFlags(command)
+	command.Flags().BoolVar(&options.request.CancelDeletion, "cancel-deletion", false,
+		"also keep the Kubernetes objects that are still terminating, by removing the marks of their deletion")
+	command.MarkFlagsMutuallyExclusive("cancel-deletion", "raw")
 	command.Flags().StringVar(&since, "since", "", "undo only the deletions after `TIME` (default: the whole history window)")
 	a.runOnHistory(command, func() bool { return true }, func(ctx context.Context, arguments []string) (err error) {
 		if options.request.Revision, err = a.resolveSince(ctx, since); err != nil {
@@ -257,6 +265,7 @@ func (a *app) printRetryNote(options restoreOptions, writtenCount int, err error
 	case errors.Is(err, apply.ErrNeedsBatches):
 		a.printNote("With --in-batches, the same command writes the plan in several batches, and can be repeated if it is interrupted.")
 	case writtenCount == 0 && (errors.Is(err, client.ErrConflict) || errors.Is(err, rpctypes.ErrCompacted) || status.Code(err) == codes.FailedPrecondition):
+	case options.isSuspended:
 	case a.gateway != nil:
 		a.printNote("The writes may be incomplete, and \"%s changes\" lists them. "+
 			"The same command with --skip-conflicts plans the remainder.", pluginName)
@@ -282,8 +291,16 @@ func (a *app) restoreObjects(ctx context.Context, selected *target, options rest
 	for _, step := range plan.Omissions {
 		report.Omissions = append(report.Omissions, newStepRecord(step))
 	}
-	if isApproved, err := a.reviewPlan(ctx, selected, options, report); !isApproved {
-		return err
+	if options.request.CancelDeletion {
+		report.Finalizers = listFinalizers(plan)
+	}
+	if !options.isApproved {
+		if isApproved, err := a.reviewPlan(ctx, selected, options, report); !isApproved {
+			return err
+		}
+	}
+	if !options.isSuspended && len(plan.ListCanceledContainers()) > 0 {
+		return a.suspendAndRestore(ctx, selected, options, plan)
 	}
 	writtenCount, applyPlan := 0, plan.Apply
 	if options.usesBatches {

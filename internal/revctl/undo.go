@@ -58,6 +58,9 @@ func (a *app) formatUndoCommand(selected *target, options restoreOptions, report
 // formatObjectUndoCommand is formatUndoCommand for a plan. The undo leaves the objects that only the API server can delete,
 // because kubectl delete would take their later content and dependents too.
 func (a *app) formatObjectUndoCommand(selected *target, options restoreOptions, report *restoreReport, applied *apply.Plan) string {
+	if len(applied.ListCancellations()) > 0 {
+		return formatDeletionCommand(applied)
+	}
 	scope := &target{}
 	if options.request.CopyAll {
 		scope = &target{isRawKey: selected.isRawKey, arguments: selected.scopeArguments}

@@ -2,7 +2,7 @@
 
 **Found by** [the oracle](../rewind-oracle.md): six in one long run, and the others when it was repeated on new seeds.
 
-**Test.** `TestFormerlyWrongPlans` in `internal/kube/kubetest/model` runs a seed of each row.
+**Test.** `TestFormerlyWrongPlans` in `internal/kube/kubetest/model` runs a seed of each row that CI's own seeds lack.
 
 | Seed | How it showed | Cause | Rule now |
 |---|---|---|---|
@@ -16,6 +16,11 @@
 | 3044396 | An edit during a cascade was dropped without a choice | The choice was removed because one of its answers wrote nothing | It stays if another answer would write |
 | 3061427 | A Job was recreated as failed despite `--repeat-work` | The backoff limit was tested only on the status of the other answer | Both statuses are tested |
 | 4062118 | A refusal for an ownership cycle that had never existed | Two objects got values from different revisions | The reference that was gone by the deletion is dropped |
+| 4070531 | A selected dependent was skipped, although its owner was recreated | The order of evaluation followed the old references of a live object, which closed a cycle | Only owners that the plan recreates are ordered |
+| 5048989 | An undone restore's object returned with its owner | The scan took the prune for older than the cascade, and did not read the deletion that it reinstated | Any listed prune extends that read |
+| 5087666 | A repetition with `--include` wrote a controlled object | The included object, live by then, no longer gave its children their base revision | It does, like a selected one |
+| `incident` 267 | `--overwrite-recreated` omitted a child that was still terminating, with exit code 0 | An overwritten owner was no longer checked for unfinished deletions | It is a conflict, as for a recreated owner |
+| `incident` 4224 | An overwritten StatefulSet gave its added replicas empty claims | Adapters ignored objects whose name was taken | It gets their claims, like a restored one |
 
 ## Histories that the store cannot tell apart
 

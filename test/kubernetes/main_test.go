@@ -33,7 +33,7 @@ func TestControlPlaneThroughProxy(t *testing.T) {
 func testControlPlane(t *testing.T, cluster *localcluster.Cluster) {
 	plane := startControlPlane(t, cluster)
 	cases := maps.Clone(collectorCases)
-	cases["TokenBoundToSecret"] = testTokenBoundToSecret
+	cases["TokenBoundToSecret"], cases["StuckOwner"] = testTokenBoundToSecret, testStuckOwner
 	// Without keys, an encrypted object that is written during testBadRelease could be a dependent of its pruned ClusterRole.
 	t.Run("EncryptedValue", func(t *testing.T) { testEncryptedValue(plane.newOperator(t)) })
 	runRewindCases(t, plane, cases)
@@ -64,6 +64,7 @@ var commonRewindCases = map[string]func(*operator){
 	"RevokedTokens": testRevokedTokens, "ObjectsOwnedByCustomResource": testObjectsOwnedByCustomResource,
 	"FinishedJob": testFinishedJob, "ScheduledPod": testScheduledPod, "AllocatedDevice": testAllocatedDevice,
 	"ExportedManifests": testExportedManifests, "ReinstalledNamespace": testReinstalledNamespace,
+	"StuckNamespace": testStuckNamespace,
 	"RevertedChange": testRevertedChange, "RevertedCustomResource": testRevertedCustomResource,
 	"HelmRelease": testHelmRelease,
 }

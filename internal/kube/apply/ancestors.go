@@ -27,6 +27,8 @@ func (p *Plan) newCascadeFinder(steps []*plan.Step, includesPrunes bool) cascade
 	for _, step := range steps {
 		if step.Action == kube.ActionCreate {
 			finder.Written[step.Key], finder.live[step.Key] = step, nil
+		} else if step.CancelsDeletion && step.Action.IsWrite() {
+			finder.Written[step.Key], finder.isPending[step.Key] = step, false
 		} else if step.Action == kube.ActionDelete && includesPrunes {
 			finder.isPending[step.Key] = true
 		}
@@ -61,7 +63,7 @@ func (p *Plan) releasePrunedOwners(ctx context.Context, steps []*plan.Step) erro
 func (p *Plan) refuseCreationsInCascade(ctx context.Context, steps []*plan.Step) error {
 	finder, isRefused := p.newCascadeFinder(steps, true), false
 	for _, step := range steps {
-		if step.Action == kube.ActionCreate && finder.isCreatedInCascade(ctx, step) {
+		if step.Action.IsWrite() && step.IsReversed() && finder.isCreatedInCascade(ctx, step) {
 			step.SetFinalAction(kube.ActionConflict, "its owner, claim, Namespace or CRD is about to be deleted; "+
 				"repeat the command when that is gone, or undelete the ancestor that was deleted first")
 			isRefused = true
@@ -105,7 +107,7 @@ func (f cascadeFinder) hasPendingParents(ctx context.Context, ref kube.Ref, owne
 		if ownerRef := kube.ParseKey(ref.Prefix, key); ownerRef.Path == "" || f.isNamespacedOwner(ctx, ref, owner) {
 			return true
 		}
-		if live := f.GetLive(ctx, key); live.IsTerminating() && live.Object.Metadata.GetUID() == owner.UID {
+		if live := f.GetLive(ctx, key); live.IsTerminating() && live.GetUID() == owner.UID && f.Written[key] == nil {
 			return slices.Contains(live.Object.Metadata.GetFinalizers(), metav1.FinalizerOrphanDependents)
 		} else if live == nil && f.request.ThroughAPI {
 			return true // The user may be unable to read it.

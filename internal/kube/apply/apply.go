@@ -74,6 +74,9 @@ func (p *Plan) applySteps(ctx context.Context, isAtomic bool, reportProgress fun
 	if slices.ContainsFunc(p.Steps, func(step *plan.Step) bool { return step.Action == kube.ActionChoice }) {
 		return ErrOpenChoice
 	}
+	if err := p.admitContent(ctx); err != nil {
+		return err
+	}
 	if !isAtomic {
 		plan.GroupByTree(p.Steps, func(writes []*plan.Step) bool {
 			return p.countFittingSteps(writes, maxTreeRequestBytes) < len(writes)

@@ -45,7 +45,11 @@ func (p *Plan) evaluateSteps(ctx context.Context, steps []*plan.Step) error {
 			e.EvaluateAdoption(ctx, step, step.Adopters, step.Live.GetObject())
 			continue
 		}
-		e.evaluateWrite(ctx, step)
+		if step.CancelsDeletion {
+			e.evaluateCancellation(ctx, step)
+		} else {
+			e.evaluateWrite(ctx, step)
+		}
 		if step.Action.IsWrite() {
 			e.Written[step.Key] = step
 		}
@@ -213,7 +217,8 @@ func (e *evaluation) checkContainers(ctx context.Context, step *plan.Step) {
 		case version == nil:
 			step.SetAction(kube.ActionConflict, "%s does not exist; undelete it first", container)
 		case version.IsTerminating():
-			step.SetAction(kube.ActionConflict, "%s is terminating; wait until it is gone, then undelete it", container)
+			step.SetAction(kube.ActionConflict, "%s is terminating; wait until it is gone, then undelete it, "+
+				"or give it to revctl undelete --cancel-deletion", container)
 		default:
 			step.Guards[container.GetKey()] = e.GetLive(ctx, container.GetKey()).GetModRevision()
 		}

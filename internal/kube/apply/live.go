@@ -38,6 +38,7 @@ func (p *Plan) newEvaluation() *evaluation {
 	}
 	e.Evaluation = kinds.NewEvaluation(e, p.store, p.request, p.getTime())
 	e.PlannedServices, e.Overwritten, e.Pruned = p.plannedServices, p.overwritten, p.prunedOwners
+	e.Canceled = p.canceledKeys
 	return e
 }
 

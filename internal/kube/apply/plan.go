@@ -55,6 +55,8 @@ type Plan struct {
 	plannedServices map[string]bool
 	// overwritten holds the steps with Overwrites that have a source, by key.
 	overwritten map[string]*plan.Step
+	// canceledKeys holds the keys of the steps with CancelsDeletion.
+	canceledKeys map[string]bool
 	// prunedOwners holds the keys that releasePrunedOwners has found.
 	prunedOwners map[string]bool
 }
@@ -70,6 +72,7 @@ func newPlan(store *scan.Store, request kube.Request, getTime func() time.Time) 
 		confirmedKeys:   map[string]bool{},
 		plannedServices: map[string]bool{},
 		overwritten:     map[string]*plan.Step{},
+		canceledKeys:    map[string]bool{},
 	}
 }
 
@@ -134,6 +137,9 @@ func (p *Plan) checkSteps(ctx context.Context, decoder *scan.Store, steps []*pla
 	for _, step := range steps {
 		if step.Ref.Path == kube.PathServices {
 			p.plannedServices[step.Key] = step.Source != nil
+		}
+		if step.CancelsDeletion {
+			p.canceledKeys[step.Key] = true
 		}
 		if step.Overwrites && step.Source != nil {
 			p.overwritten[step.Key] = step

@@ -224,7 +224,7 @@ func (g *Graph) GetIntactRevision(key string, revision int64) int64 {
 		object.GetIntactVersion() != nil {
 		return object.DeletionRevision - 1
 	}
-	return revision
+	return object.SkipCanceledDeletion(revision)
 }
 
 // ListByPrefix returns the incarnations whose keys have prefix.

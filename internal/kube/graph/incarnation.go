@@ -89,6 +89,17 @@ func (i *Incarnation) GetVersionAt(revision int64) *kube.Entry {
 // GetIntactVersion returns the last version before DeletionRevision, or nil if that is unknown.
 func (i *Incarnation) GetIntactVersion() *kube.Entry { return i.GetVersionAt(i.GetEndRevision() - 1) }
 
+// SkipCanceledDeletion returns revision or, if the object was then terminating and has been intact since, the last
+// known revision before that deletion. For every other rule, a canceled deletion has never begun. The receiver may be
+// nil.
+func (i *Incarnation) SkipCanceledDeletion(revision int64) int64 {
+	for i.GetVersionAt(revision).IsTerminating() && !i.IsDeletedAt(revision) &&
+		i.GetVersionAt(revision) != i.Versions[0] {
+		revision = i.GetVersionAt(revision).ModRevision - 1
+	}
+	return revision
+}
+
 // GetFirst follows Previous to its end.
 func (i *Incarnation) GetFirst() *Incarnation {
 	for i.Previous != nil {

@@ -42,6 +42,8 @@ type Evaluation struct {
 	PlannedServices map[string]bool
 	// Overwritten holds the steps with Overwrites by key.
 	Overwritten map[string]*plan.Step
+	// Canceled holds the keys of the steps with CancelsDeletion.
+	Canceled map[string]bool
 	// Pruned holds the keys of the live owners that the plan's prunes delete, also through the garbage collector.
 	Pruned map[string]bool
 	// Err is the first failed read. It invalidates every decision.

@@ -17,6 +17,9 @@ import (
 // FindOwnerUID returns the UID that the object with key and oldUID has after the earlier steps, or "" if it is absent.
 func (e *Evaluation) FindOwnerUID(ctx context.Context, key string, oldUID types.UID) types.UID {
 	owner := cmp.Or(e.GetLive(ctx, key), e.GetResult(ctx, key))
+	if written := e.Written[key]; written != nil && written.CancelsDeletion {
+		owner = written.Source
+	}
 	switch {
 	case owner == nil || owner.IsTerminating() || e.Pruned[key]:
 		return ""
@@ -38,7 +41,7 @@ func isCachedAsAbsent(step *plan.Step, reference metav1.OwnerReference, written 
 	wasCollected := deleted.IsCascaded || deleted.Removal.Restore != graph.RestoreID{}
 	return wasCollected && (written != nil && written.HadDependents && !written.Deleted.OrphansDependents() ||
 		slices.ContainsFunc(deleted.Parents, func(parent graph.Link) bool {
-			return parent.UID == reference.UID && parent.IsDeletedAt(deleted.DeletionRevision)
+			return parent.UID == reference.UID && parent.IsDeletedAt(deleted.DeletionRevision) && parent.IsRemoved()
 		}))
 }
 

@@ -125,7 +125,7 @@ func classifyRolloutRecord(p *plan.Planner, record *plan.Step) {
 		// Its own controller rebuilds a workload that holds no Pod at an earlier template.
 		isNeeded := workload.Source.GetController() == nil || record.Ref.Path == kube.PathReplicaSets ||
 			hasHeldRollout(workload)
-		if workload.IsRecreated() && !workload.IsOutsideRequest() &&
+		if (workload.IsRecreated() || workload.CancelsDeletion) && !workload.IsOutsideRequest() &&
 			GetRolloutRecordPath(workload) == record.Ref.Path &&
 			isNeeded {
 			record.Require()
@@ -144,7 +144,7 @@ func holdRollout(p *plan.Planner, workload *plan.Step) {
 		func(record *plan.Step) bool { return p.GetStep(record.Key) != record })
 	for _, object := range p.Graph.ListLiveDependents(workload.Deleted) {
 		switch step := p.GetStep(object.Key); {
-		case object.Ref.Path != path || p.Request.Filter.MatchesExclusion(object.Key):
+		case object.Ref.Path != path || p.Request.Filter.MatchesExclusion(object.Key) || p.IsCanceled(object):
 		case object.DeletionRevision != 0 && !p.Request.OmitsDependents():
 			records = append(records, p.RefusePendingDeletion(workload, object))
 		case step != nil && step.Adopters != nil:

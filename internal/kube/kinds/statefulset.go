@@ -78,6 +78,12 @@ func addReplicaClaim(p *plan.Planner, set *plan.Step, key string) {
 	const replacedReason = "the name now belongs to another object (a different UID), which the StatefulSet will use; " +
 		"revctl history lists the deleted one"
 	holder, claim := p.Graph.FindLive(key), findReplicaClaim(p, set, key)
+	if slices.ContainsFunc(p.ListCandidates(key), func(step *plan.Step) bool { return step.CancelsDeletion }) {
+		for _, step := range p.ListCandidates(key) {
+			step.MayLoseOwners = true
+		}
+		return
+	}
 	if holder != nil {
 		set.ReplicaClaimKeys = append(set.ReplicaClaimKeys, key)
 	}
@@ -176,7 +182,7 @@ func completeStatefulSet(p *plan.Planner, set *plan.Step) {
 	}
 	for _, claim := range set.Deleted.Children {
 		if claim.Relation == graph.Consumer && claim.DeletionRevision != 0 && !claim.IsRemoved() &&
-			!p.Request.Filter.ExcludesKey(claim.Key) {
+			!p.Request.Filter.ExcludesKey(claim.Key) && !p.IsCanceled(claim.Incarnation) {
 			p.RefusePendingDeletion(set, claim.Incarnation)
 		}
 	}
@@ -224,7 +230,7 @@ func (e *Evaluation) checkCondemnedClaims(ctx context.Context, step *plan.Step) 
 		e.ScanLive(ctx, prefix.GetKey(), func(keyValue *mvccpb.KeyValue) {
 			key := string(keyValue.Key)
 			if !isAddedOrdinal(key[len(prefix.GetKey()):], step.Source, step.Live) ||
-				e.request.Filter.MatchesExclusion(key) {
+				e.request.Filter.MatchesExclusion(key) || e.Canceled[key] {
 				return
 			}
 			step.ReplicaClaimKeys = append(step.ReplicaClaimKeys, key)

@@ -23,13 +23,12 @@ func (p *Planner) addDescendants(roots []*Step) {
 }
 
 func (p *Planner) addChildren(parent *Step, baseRevision int64) {
-	if parent.hasChildrenAdded {
+	if parent.hasChildrenAdded || parent.Deleted == nil {
 		return
 	}
 	parent.hasChildrenAdded = true
 	for _, child := range parent.Deleted.ListCascadeChildren() {
-		// An object that a restore has recreated since depends on the deletion of that later incarnation.
-		if !child.IsCascaded || child.DeletionRevision <= baseRevision || !child.IsRemoved() || child.Next != nil {
+		if !p.isReversibleChild(parent.Deleted, child.Incarnation, baseRevision) {
 			continue
 		}
 		if next := parent.Deleted.Next; next != nil && child.DeletionRevision > next.CreateRevision {
@@ -51,7 +50,7 @@ func (p *Planner) addChildren(parent *Step, baseRevision int64) {
 				p.Request.Prune && p.IsNewer(child.Incarnation)
 			step.hasBaseValue = true
 		case step.Rule == RuleUndelete && step.ReadRevision >= revision && !step.hasBaseValue:
-			step.SetSource(child.Incarnation, revision)
+			step.setSourceOrCancel(p.Graph, &p.Request, child.Incarnation, revision)
 			step.hasBaseValue = true
 			fallthrough
 		default:
@@ -115,7 +114,7 @@ func (p *Planner) AddCandidate(parent *Step, object *graph.Incarnation, revision
 	}
 	step.Parents, step.isOutsideRequest, step.hasBaseValue = append(step.Parents, parent), false, false
 	if !step.isIncluded {
-		step.SetSource(object, revision)
+		step.setSourceOrCancel(p.Graph, &p.Request, object, revision)
 	}
 	p.markOverwrite(step)
 	return step
@@ -123,7 +122,7 @@ func (p *Planner) AddCandidate(parent *Step, object *graph.Incarnation, revision
 
 // classify applies the first half of rule 4 as far as the object alone determines it.
 func (s *Step) classify() {
-	if s.Incarnation == nil || s.omission != "" || s.IsNamed && !s.IsAbsent() && !s.ReplacesLive {
+	if s.Incarnation == nil || s.omission != "" || s.CancelsDeletion || s.IsNamed && !s.IsAbsent() && !s.ReplacesLive {
 		return
 	}
 	version := cmp.Or(s.Source, s.Incarnation.GetLastVersion())
@@ -139,10 +138,10 @@ func (s *Step) classify() {
 	}
 }
 
-// linkOwners sets the Owners of each absent candidate.
+// linkOwners sets the Owners of each candidate that IsReversed.
 func (p *Planner) linkOwners() {
 	for _, step := range p.candidates {
-		if !step.IsAbsent() {
+		if !step.IsReversed() {
 			continue
 		}
 		for _, parent := range step.Deleted.Parents {
@@ -207,11 +206,11 @@ func (p *Planner) completeStep(step *Step) {
 	if step.Overwrites {
 		p.convertOverwrite(step)
 	}
+	step.MayLoseOwners = step.MayLoseOwners || step.IsReversed() && step.survivesSourceOwners()
 	if !step.IsAbsent() {
 		return
 	}
 	deleted := step.Deleted
-	step.MayLoseOwners = step.MayLoseOwners || step.survivesSourceOwners()
 	for _, parent := range deleted.Parents {
 		if parent.IsOwner() && len(step.Source.ListOwners()) > 0 && !parent.IsOwnerOf(step.Source) {
 			step.LaterOwners = append(step.LaterOwners, parent.Incarnation)
@@ -220,7 +219,7 @@ func (p *Planner) completeStep(step *Step) {
 	// The garbage collector caches the UID of a deleted owner as absent. Only a complete history shows that it owned
 	// nothing.
 	step.HadDependents = deleted.UID != step.SourceUID || deleted.Removal.IsExpired ||
-		slices.Contains(podOwnerResources, step.Ref.Path) || p.Graph.HadDependents(deleted)
+		slices.Contains(PodOwnerResources, step.Ref.Path) || p.Graph.HadDependents(deleted)
 	p.assignUID(step)
 }
 
@@ -238,8 +237,8 @@ func (p *Planner) isChangedData(step *Step) bool {
 		!step.Source.IsEquivalent(step.GetIntactSource())
 }
 
-// podOwnerResources own Pods, some of which a scan omits.
-var podOwnerResources = []string{kube.PathJobs, kube.PathReplicaSets, "controllers"}
+// PodOwnerResources own Pods, some of which a scan omits.
+var PodOwnerResources = []string{kube.PathJobs, kube.PathReplicaSets, "controllers"}
 
 func (p *Planner) assignUID(step *Step) {
 	hasTokens := slices.Contains(kube.TokenResources, step.Ref.Path)

@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -137,7 +138,9 @@ const reasonNameTaken = "the name now belongs to another object (a different UID
 func (p *Planner) checkHolder(rivals []*Step, holder *graph.Incarnation) {
 	index := slices.IndexFunc(rivals,
 		func(step *Step) bool { return len(step.Parents) > 0 && step.IsAbsent() && !step.ReplacesLive })
-	if index < 0 || holder.DeletionRevision != 0 || holder.UID == "" || rivals[index].Deleted.UID == "" {
+	canceledIndex := slices.IndexFunc(rivals, func(step *Step) bool { return step.CancelsDeletion })
+	if index < 0 || holder.DeletionRevision != 0 && canceledIndex < 0 || holder.UID == "" ||
+		rivals[index].Deleted.UID == "" {
 		return
 	}
 	if child := rivals[index]; !p.Request.SkipConflicts {
@@ -147,8 +150,14 @@ func (p *Planner) checkHolder(rivals []*Step, holder *graph.Incarnation) {
 			Reason: fmt.Sprintf("%s; delete that one first to get the one that was deleted in revision %d",
 				reasonNameTaken, child.Deleted.DeletionRevision),
 		})
+		if canceledIndex >= 0 {
+			child.Choice.Revisions = []int64{rivals[canceledIndex].ReadRevision}
+		}
 	} else {
 		child.displace(reasonNameTaken)
+		if canceledIndex >= 0 {
+			p.steps[child.Key] = rivals[canceledIndex]
+		}
 	}
 }
 
@@ -168,7 +177,7 @@ func (p *Planner) addFinalizedData() {
 	}
 	dataByNamespace := p.indexPermittedObjects(isSuspect)
 	for _, step := range p.candidates {
-		if !step.IsAbsent() || !step.hasChildrenAdded || step.isOutsideRequest {
+		if !step.IsReversed() || !step.hasChildrenAdded || step.isOutsideRequest {
 			continue
 		}
 		data := dataByNamespace[step.Ref.Namespace]
@@ -283,9 +292,9 @@ func (p *Planner) indexPermittedObjects(matches func(*graph.Incarnation) bool) m
 }
 
 // findFinalizationEnd returns the revision in which the terminating object lost its last third-party finalizer, or
-// zero.
+// zero if it had none. If it still has one, the result exceeds all revisions.
 func findFinalizationEnd(object *graph.Incarnation) int64 {
-	endRevision := object.Removal.Revision
+	endRevision := cmp.Or(object.Removal.Revision, math.MaxInt64-1)
 	for _, version := range slices.Backward(object.Versions) {
 		if !version.IsTerminating() {
 			break
@@ -317,8 +326,7 @@ func (p *Planner) addUnreadableChildren() {
 		}
 	}
 	for _, owner := range p.listSteps() {
-		if owner.IsFinal || !owner.IsAbsent() || owner.Source.GetObject() == nil ||
-			p.Graph.FindLive(owner.Key) != nil ||
+		if owner.IsFinal || !owner.IsReversed() || owner.Source.GetObject() == nil || p.isNameTaken(owner) ||
 			owner.Ref.HasContent() && !owner.HadDependents {
 			continue
 		}
@@ -328,7 +336,7 @@ func (p *Planner) addUnreadableChildren() {
 				object.GetLastVersion().ModRevision < owner.Deleted.CreateRevision {
 				continue
 			}
-			if !owner.HadDependents {
+			if !owner.HadDependents && !owner.CancelsDeletion {
 				owner.HadDependents = true
 				p.assignUID(owner)
 			}

@@ -19,7 +19,8 @@ type Survivor struct {
 // UID.
 func (p *Planner) addLiveDependents() {
 	owners := slices.DeleteFunc(slices.Clone(p.candidates), func(step *Step) bool {
-		return !step.IsAbsent() || step.isOutsideRequest || len(p.listUnremovedChildren(step.Deleted)) == 0
+		return !step.IsAbsent() && !step.Overwrites || step.isOutsideRequest ||
+			len(p.listUnremovedChildren(step.getFormer())) == 0
 	})
 	isRetained := p.findRetainedDependents(owners)
 	if !p.Request.OmitsDependents() {
@@ -27,12 +28,12 @@ func (p *Planner) addLiveDependents() {
 		for _, owner := range owners {
 			// The data of a rebuilt Pod is not restored.
 			if owner.hasChildrenAdded && (owner.Source != nil || owner.Ref.Path != kube.PathPods) {
-				p.refusePendingDeletions(owner, owner.Deleted, isRetained, isVisited)
+				p.refusePendingDeletions(owner, owner.getFormer(), isRetained, isVisited)
 			}
 		}
 	}
 	for _, owner := range owners {
-		if p.steps[owner.Key] != owner || owner.IsFinal {
+		if p.steps[owner.Key] != owner || owner.IsFinal || !owner.IsAbsent() {
 			continue
 		}
 		for _, object := range p.Graph.ListLiveDependents(owner.Deleted) {
@@ -68,7 +69,7 @@ func (p *Planner) findRetainedDependents(owners []*Step) (isRetained map[*graph.
 		}
 	}
 	for _, owner := range owners {
-		addDependents(owner.Deleted)
+		addDependents(owner.getFormer())
 	}
 	for object := range isRetained {
 		isRetained[object] = object.DeletionRevision == 0 &&
@@ -89,7 +90,7 @@ func (p *Planner) refusePendingDeletions(
 		// An intact Pod is adopted, and a controlled one is rebuilt.
 		isHandledPod := object.Ref.Path == kube.PathPods &&
 			(object.DeletionRevision == 0 || object.GetLastVersion().GetController() != nil)
-		if isVisited[object] || isRetained[object] || isHandledPod {
+		if isVisited[object] || isRetained[object] || isHandledPod || p.IsCanceled(object) {
 			continue
 		}
 		isVisited[object] = true

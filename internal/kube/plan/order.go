@@ -137,7 +137,9 @@ func indexOwners(steps []*Step) map[*Step][]*Step {
 		}
 		for _, uid := range uids {
 			owner := byUID[kube.GetUIDPrefix(uid)]
-			if owner != nil && owner != step && (owner.Source == nil) == (step.Source == nil) {
+			// A live owner exists in any order, and its own source can have the references of another revision.
+			if owner != nil && owner != step && (owner.Source == nil) == (step.Source == nil) &&
+				(owner.Source == nil || owner.IsReversed()) {
 				owners[step] = append(owners[step], owner)
 			}
 		}
@@ -201,7 +203,7 @@ func assignTrees(steps []*Step) {
 			continue
 		}
 		recreated := slices.DeleteFunc(slices.Clone(parents[step]), func(parent *Step) bool {
-			return step.IsDetached || parent.Action != kube.ActionCreate ||
+			return step.IsDetached || !parent.Action.IsWrite() || !parent.IsReversed() ||
 				parent.Ref.HasContent() && len(parents[parent]) == 0
 		})
 		for _, other := range slices.Concat(recreated, step.Adopters, step.DeletedOwners) {

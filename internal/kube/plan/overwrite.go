@@ -1,6 +1,9 @@
 package plan
 
-import "github.com/voskar-cloud/revstore/internal/kube"
+import (
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/graph"
+)
 
 // markOverwrite sets Overwrites if the request lets the step's absent object take over the intact holder of its name.
 func (p *Planner) markOverwrite(step *Step) {
@@ -21,6 +24,14 @@ func (p *Planner) convertOverwrite(step *Step) {
 	}
 	step.Source = kube.NewEntry(step.Source.KeyValue, object, nil)
 	step.Deleted, step.Latest, step.ReplacesLive = nil, nil, true
+}
+
+// getFormer returns the absent incarnation of a step that IsAbsent or Overwrites.
+func (s *Step) getFormer() *graph.Incarnation {
+	if s.Deleted == nil {
+		return s.Incarnation.GetLast()
+	}
+	return s.Deleted
 }
 
 // IsRecreated reports whether the step's object is absent, and takes over no other.

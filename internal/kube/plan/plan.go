@@ -28,8 +28,10 @@ type Adapter struct {
 	ReadsOwnVersions    bool
 	// IsUsedWithoutReference declares that the graph needs the live objects of the resource that have no owner.
 	IsUsedWithoutReference bool
-	// Expand adds the candidates that the step's object needs, other than its cascaded children.
-	Expand func(*Planner, *Step)
+	// Expand adds the candidates that the step's object needs, other than its cascaded children. With
+	// ExpandsOverwrites, it also gets the steps that overwrite the holder of their name.
+	Expand            func(*Planner, *Step)
+	ExpandsOverwrites bool
 	// Classify applies the resource's exceptions to rule 4, and opens its choices.
 	Classify func(*Planner, *Step)
 	// Complete links a step that writes its key to the other steps.
@@ -77,7 +79,7 @@ func MakePlan(g *graph.Graph, request kube.Request, adapters Adapters, now time.
 		candidatesByKey: map[string][]*Step{}, byObject: map[*graph.Incarnation]*Step{}, steps: map[string]*Step{},
 	}
 	callAdapter := func(function func(*Planner, *Step), step *Step) {
-		if function != nil && step.Source.GetObject() != nil && !step.IsFinal {
+		if function != nil && step.Source.GetObject() != nil && !step.IsFinal && !step.CancelsDeletion {
 			function(p, step)
 		}
 	}
@@ -87,8 +89,10 @@ func MakePlan(g *graph.Graph, request kube.Request, adapters Adapters, now time.
 	for index := 0; index < len(p.candidates); {
 		p.addDescendants(p.candidates[index:])
 		for end := len(p.candidates); index < end; index++ {
-			if step := p.candidates[index]; !step.isOutsideRequest && !p.isNameTaken(step) {
-				callAdapter(adapters[step.Ref.Path].Expand, step)
+			step := p.candidates[index]
+			adapter := adapters[step.Ref.Path]
+			if !step.isOutsideRequest && (!p.isNameTaken(step) || step.Overwrites && adapter.ExpandsOverwrites) {
+				callAdapter(adapter.Expand, step)
 			}
 		}
 	}
@@ -105,6 +109,7 @@ func MakePlan(g *graph.Graph, request kube.Request, adapters Adapters, now time.
 		p.completeStep(step)
 	}
 	p.refuseOwnershipCycles()
+	p.refuseUnknownCascades()
 	p.addUnreadableChildren()
 	p.addLiveDependents()
 	for _, step := range p.listSteps() {
@@ -181,15 +186,20 @@ func (p *Planner) separateOmissions() (result Plan) {
 		default:
 			addOmission(step.Deleted, RuleOmission, "%s", step.omission)
 		}
-		if !step.IsAbsent() || step.isDisplaced || p.Request.OmitsDependents() {
+		if !step.IsReversed() || step.isDisplaced || p.Request.OmitsDependents() {
 			continue
 		}
 		for _, child := range step.Deleted.Children {
-			isRestorable := child.IsRemoved() && child.Next == nil &&
-				kube.FindEntryExclusion(child.Ref, child.GetLastVersion()) == ""
-			if isRestorable && p.byObject[child.GetFirst()] == nil && p.coversChild(step, child) {
+			if child.DeletionRevision == 0 || child.Next != nil || p.byObject[child.GetFirst()] != nil ||
+				kube.FindEntryExclusion(child.Ref, child.GetLastVersion()) != "" || !p.coversChild(step, child) {
+				continue
+			}
+			if child.IsRemoved() {
 				addOmission(child.Incarnation, RuleOmission, "deleted in revision %d, and not with %s",
 					child.DeletionRevision, step.Ref)
+			} else if p.Request.CancelDeletion {
+				addOmission(child.Incarnation, RuleOmission,
+					"stays terminating: deleted in revision %d, and not with %s", child.DeletionRevision, step.Ref)
 			}
 		}
 	}

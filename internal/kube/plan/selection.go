@@ -54,12 +54,18 @@ func SelectSteps(g *graph.Graph, request kube.Request) (steps []*Step) {
 func (s *Step) selectLastDeleted(g *graph.Graph, request kube.Request) (isSelected bool) {
 	s.Rule = RuleUndelete
 	live, maxRevision := g.FindLive(s.Key), cmp.Or(g.BackupRevision, g.Revision)
-	if live != nil && !s.IsNamed && s.refuseUnfinishedDeletion(live, request) {
+	isCanceled := request.CancelDeletion && live != nil && live.DeletionRevision >= request.Revision &&
+		isCancelable(g, live)
+	if live != nil && !s.IsNamed && !isCanceled && s.refuseUnfinishedDeletion(live, request) {
 		return true
 	}
 	objects := g.ListIncarnations(s.Key)
+	if live != nil && live.DeletionRevision == 0 && slices.ContainsFunc(live.Versions, (*kube.Entry).IsTerminating) {
+		objects = nil // The last deletion of the name has been canceled.
+	}
 	for _, object := range slices.Backward(objects) {
-		if !object.IsRemoved() || object.Removal.Revision < request.Revision || object.CreateRevision > maxRevision {
+		if !isCanceled &&
+			(!object.IsRemoved() || object.Removal.Revision < request.Revision || object.CreateRevision > maxRevision) {
 			continue
 		}
 		if index := slices.IndexFunc(objects, object.IsReplacementOf); index >= 0 {
@@ -78,7 +84,7 @@ func (s *Step) selectLastDeleted(g *graph.Graph, request kube.Request) (isSelect
 		if object.UID == "" {
 			revision = object.DeletionRevision - 1
 		}
-		s.SetSource(object, min(revision, maxRevision))
+		s.setSourceOrCancel(g, &request, object, min(revision, maxRevision))
 		// If a restore has recreated the object, it may have been interrupted before the children.
 		s.Deleted = cmp.Or(s.Deleted, object)
 		// A revocation has the same history as a "kubectl delete -f" that reaches the Secret before its Namespace.
@@ -157,8 +163,12 @@ func newIncludedStep(g *graph.Graph, request kube.Request, key string) *Step {
 		step.SetFinalAction(kube.ActionConflict, "it did not exist at revision %d, which --include names", revision)
 		return step
 	}
-	step.SetSource(object, revision)
+	step.setSourceOrCancel(g, &request, object, revision)
 	// An undelete leaves live objects as they are, also if the command is repeated.
 	step.ReplacesLive = !request.Undelete || step.IsAbsent()
+	// As in rule 1, the repetition covers the children, and so gives them the same base revision.
+	if request.Undelete && step.Deleted == nil {
+		step.Deleted = object.GetLast().Previous
+	}
 	return step
 }

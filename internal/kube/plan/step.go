@@ -64,6 +64,8 @@ type Step struct {
 	HadDependents bool
 	// Overwrites is true if the live object of Key is another one, and gets the content of Incarnation.
 	Overwrites bool
+	// CancelsDeletion is true if Deleted is still terminating, and the step removes the marks of its deletion.
+	CancelsDeletion bool
 	// LaterOwners are those that the object got after Source. It is recreated if one of them exists.
 	LaterOwners []*graph.Incarnation
 	// MayLoseOwners recreates the object even if all its owners stay absent. ReleasesDependents sets that in its
@@ -163,6 +165,7 @@ func (s *Step) SetSource(object *graph.Incarnation, revision int64) {
 	} else if object.IsDeletedAt(revision) || revision < object.CreateRevision {
 		revision = object.DeletionRevision - 1
 	}
+	revision = object.SkipCanceledDeletion(revision)
 	if object.GetVersionAt(revision) == nil {
 		revision = object.GetEndRevision() - 1
 		if len(object.Versions) > 1 {
@@ -187,7 +190,9 @@ func (s *Step) SetSource(object *graph.Incarnation, revision int64) {
 }
 
 // IsAbsent reports whether the step's object has been removed, and no restore has recreated it.
-func (s *Step) IsAbsent() bool { return s.Deleted != nil && s.Deleted.Next == nil }
+func (s *Step) IsAbsent() bool {
+	return s.Deleted != nil && s.Deleted.Next == nil && !s.CancelsDeletion
+}
 
 // HasBaseValue reports whether the cascade of Incarnation has determined ReadRevision instead of request.
 func (s *Step) HasBaseValue(request kube.Request) bool {
@@ -238,7 +243,8 @@ func (s *Step) NeedsDelay() bool { return s.IsHeld && s.Action == kube.ActionCre
 // SetLive does the costly part of evaluating an update, because it runs in parallel and once per live version.
 func (s *Step) SetLive(live *kube.Entry) {
 	s.Live, s.Merged, s.MergeErr = live, nil, nil
-	if s.Adopters != nil || s.Source.GetObject() == nil || live.GetObject() == nil || live.IsEquivalent(s.Source) {
+	if s.Adopters != nil || s.CancelsDeletion || s.Source.GetObject() == nil || live.GetObject() == nil ||
+		live.IsEquivalent(s.Source) {
 		return
 	}
 	s.Merged, s.MergeErr = kube.MergeWithLive(s.Source.Object, live.Object, false)
@@ -305,6 +311,9 @@ func (s *Step) AddDetail(format string, arguments ...any) {
 // RefuseTerminating marks the conflict of a key whose live object is terminating.
 func (s *Step) RefuseTerminating() {
 	s.SetAction(kube.ActionConflict, "it is still terminating; wait until its deletion has finished")
+	if s.Ref.Path != kube.PathPods && s.Ref.Path != kube.PathJobs {
+		s.AddDetail("or use revctl undelete --cancel-deletion")
+	}
 	if s.Ref.Path == kube.PathClaims {
 		s.AddDetail("first set the reclaim policy of its volume to Retain, which keeps the data")
 	}

@@ -135,6 +135,13 @@ func (s *scanner) readLaterDeletions(
 		if root.Ref.HasContent() {
 			containers[root.Ref], containerUIDs[root.UID] = true, true
 		}
+		if root.Ref.Path == kube.PathCRDs && !root.IsRemoved() {
+			s.scanLivePrefix(ctx, root.Ref.GetContent().Keys.Key, func(live *kube.Entry) {
+				if live.IsTerminating() || live.Object == nil {
+					scope.addOwner(kube.ParseKey(scope.Prefix, string(live.Key)))
+				}
+			})
+		}
 	}
 	changes := s.selected.changes
 	if s.selected.selection != scope.getSelection() || s.selected.minRevision > baseRevision+1 {
@@ -189,7 +196,7 @@ func (s *scanner) readReplacedVersions(
 	scope, changes := listed.scope, listed.changes
 	var revisions []int64
 	for _, root := range roots {
-		if root.IsRemoved() && !isControlledPod(root.Ref, root.GetLastVersion()) {
+		if root.DeletionRevision != 0 && !isControlledPod(root.Ref, root.GetLastVersion()) {
 			revisions = append(revisions, root.BaseRevision, root.DeletionRevision-1, root.Removal.Revision-1)
 		}
 	}
@@ -316,7 +323,14 @@ func (s *scanner) readEarlierDeletions(
 	}
 	scope.ClusterScoped = scope.AllPods || len(scope.Namespaces) == 0
 	options := client.ListOptions{MinRevision: minRevision, MaxRevision: baseRevision, DeletionsOnly: true}
-	s.readRemovedVersions(ctx, s.listChanges(ctx, scope.getSelection(), options), func(key string) bool {
+	deletions := s.listChanges(ctx, scope.getSelection(), options)
+	// An ancestor that is read later can move the base revision before one of these prunes.
+	if minRevision > s.store.backupRevision+2 &&
+		slices.ContainsFunc(deletions, func(deletion change) bool { return deletion.isRestored }) {
+		options.MinRevision, options.MaxRevision = s.store.backupRevision+2, minRevision-1
+		deletions = append(deletions, s.listChanges(ctx, scope.getSelection(), options)...)
+	}
+	s.readRemovedVersions(ctx, deletions, func(key string) bool {
 		_, isKnown := s.refs[key]
 		path := kube.ParseKey(scope.Prefix, key).Path
 		return path != "" && (path != kube.PathPods || isKnown) && kube.ExcludedResources[path] == ""
@@ -329,7 +343,11 @@ func (s *scanner) readLiveObjects(ctx context.Context, scope Scope) {
 	for owner := range s.removedOwners {
 		isRemoved[kube.GetUIDPrefix(owner.uid)] = true
 	}
+	var terminating []*kube.Entry
 	addLiveVersion := func(live *kube.Entry) {
+		if live.IsTerminating() && s.request.CancelDeletion {
+			terminating = append(terminating, live)
+		}
 		key, owners := string(live.Key), live.ListOwners()
 		path := kube.ParseKey(scope.Prefix, key).Path
 		_, isKept := s.refs[key]
@@ -352,6 +370,7 @@ func (s *scanner) readLiveObjects(ctx context.Context, scope Scope) {
 	for _, prefix := range scope.listLeasePrefixes() {
 		s.scanLivePrefix(ctx, prefix, addLiveVersion)
 	}
+	s.readEarlierVersions(ctx, terminating, math.MaxInt64)
 }
 
 func (s *scanner) scanLivePrefix(ctx context.Context, prefix string, visit func(*kube.Entry)) {

@@ -102,8 +102,9 @@ func (s *Store) collectChanges(
 
 func newChange(version *historypb.Version, isExpired bool) change {
 	result := change{
-		Position: Position{string(version.GetKey()), version.GetRevision()},
-		isUpdate: version.GetOperation() == historypb.Operation_OPERATION_UPDATE,
+		Position:   Position{string(version.GetKey()), version.GetRevision()},
+		isUpdate:   version.GetOperation() == historypb.Operation_OPERATION_UPDATE,
+		isRestored: version.GetRestoredFrom() != 0,
 	}
 	if isDeletion(version) {
 		result.removal = graph.Removal{Revision: version.GetRevision(), IsExpired: isExpired}

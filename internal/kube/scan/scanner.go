@@ -66,8 +66,8 @@ type ownerID struct {
 // change is one write of a key. removal is zero for a put.
 type change struct {
 	Position
-	isUpdate bool
-	removal  graph.Removal
+	isUpdate, isRestored bool
+	removal              graph.Removal
 }
 
 // listing holds all changes of selection from minRevision on, newest first.
@@ -190,6 +190,11 @@ func (s *scanner) readEarlierVersions(ctx context.Context, versions []*kube.Entr
 			needsMark := version.IsTerminating() && (isFollowed[key] || !isControlledPod(s.refs[key], version))
 			if needsMark {
 				isFollowed[key] = true
+			}
+			// The predecessors can end at the start of the window, which a backup precedes.
+			if needsMark && s.request.CancelDeletion && version.ModRevision > s.store.backupRevision &&
+				version.CreateRevision <= s.store.backupRevision {
+				reads = append(reads, read{Position: Position{key, s.store.backupRevision}})
 			}
 			if version.ModRevision > version.CreateRevision && (needsMark || version.ModRevision > minRevision) {
 				reads = append(reads, read{Position: Position{string(version.Key), version.ModRevision - 1}})

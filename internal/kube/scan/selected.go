@@ -105,6 +105,13 @@ func (s *scanner) readSelection(ctx context.Context, selection kube.Selection, r
 				change.Revision)
 		}
 	}
+	for _, change := range changes {
+		// That update may have canceled a deletion, which is then the last one of its key.
+		if s.request.Undelete && change.isUpdate && change.isRestored && lastRemovals[change.Key] != 0 &&
+			lastRemovals[change.Key] < change.Revision {
+			reads = append(reads, change.getReplacedVersion())
+		}
+	}
 	for key, lastRevision := range s.history.SelectedKeys {
 		if !s.request.Undelete {
 			source := read{Position: Position{key, revision}, isRequired: true}

@@ -44,7 +44,8 @@ func (r *Run) answerChoices(request *Request, choices []Choice) (hasAnswered boo
 // findIntendedRevision returns the element of revisions at which ref had the version that the user intends, or zero.
 // Of two objects that need the name, the user intends the newer one.
 func (n *intent) findIntendedRevision(ref Ref, revisions []int64) (intendedRevision int64, isRequired bool) {
-	if n.findLive(ref) != nil {
+	if live := n.findLive(ref); live != nil && !n.isCancelable(live) &&
+		(!n.request.OverwritesRecreated || !live.isIntact()) {
 		return 0, false
 	}
 	for _, e := range n.expectations {

@@ -179,7 +179,7 @@ func (c *Cluster) canCreate(ref Ref) bool {
 func updateObject[T Object](c *Cluster, item *incarnation, modify func(T)) {
 	object := item.object.DeepCopyObject().(T)
 	modify(object)
-	if item.deletion != nil && isFinalized(object) {
+	if object.GetDeletionTimestamp() != nil && isFinalized(object) {
 		c.removeObject(item)
 		return
 	}

@@ -74,9 +74,10 @@ func (c *Cluster) listDeletableContent(container *incarnation) []*incarnation {
 
 // deleteContent is the namespace controller and the API server's CRD finalizer.
 func (c *Cluster) deleteContent(container *incarnation) {
-	if container.isIntact() {
+	if container.isIntact() || isSuspended(container) && container.staleDeletionCount == 0 {
 		return
 	}
+	container.staleDeletionCount = max(container.staleDeletionCount-1, 0)
 	content := c.listDeletableContent(container)
 	pending := filterSlice(content, func(item *incarnation) bool {
 		return item.isIntact() || container.Kind == Namespace && (isOrphaning(item) || isDeletingDependents(item))
@@ -85,6 +86,7 @@ func (c *Cluster) deleteContent(container *incarnation) {
 	case len(pending) > 0:
 		c.deleteObject(pickElement(c.random, pending...), metav1.DeletePropagationBackground, newCascadedDeletion(container))
 	case len(content) > 0:
+	case container.Kind == Definition && isSuspended(container): // Its update has an outdated resourceVersion.
 	case container.Kind == Definition:
 		c.removeFinalizer(container, definitionFinalizer)
 	case len(container.object.(*corev1.Namespace).Spec.Finalizers) > 0:

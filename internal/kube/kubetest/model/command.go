@@ -48,6 +48,8 @@ type Command struct {
 	// IsNamespaceFlag selects the Namespace Target by -n instead of by name.
 	IsNamespaceFlag bool
 	Prune           bool
+	// CancelsDeletion and OverwritesRecreated are as in Request.
+	CancelsDeletion, OverwritesRecreated bool
 
 	// Delay follows the command. Then the controllers, scheduled by Seed, make at most MaxWriteCount writes.
 	Delay         time.Duration

@@ -212,14 +212,20 @@ func (n *intent) addExpectation(e expectation) {
 	if item.Kind == StatefulSet {
 		isRequired := n.recreated[item.lineage] != nil || n.requiresChildren(&e) && !n.isLeftToController(&e)
 		n.addScaledClaims(&e)
-		n.addReplicaClaims(item, 0, cmp.Or(n.recreated[item.lineage], e.intended), isRequired)
+		intended, liveCount := cmp.Or(n.recreated[item.lineage], e.intended), int32(0)
+		if holder := n.findHolder(item); holder != nil {
+			n.addReplicaClaims(item, 0, intended, false)
+			liveCount = *holder.object.(*appsv1.StatefulSet).Spec.Replicas
+		}
+		n.addReplicaClaims(item, liveCount, intended, isRequired)
 	}
 }
 
 // requiresChildren reports whether the plan must recreate what was deleted with the item of e.
 func (n *intent) requiresChildren(e *expectation) bool {
 	return n.recreated[e.item.lineage] != nil && e.item == getLast(n.byLineage[e.item.lineage]) ||
-		e.isRequired && n.findLive(e.item.Ref) == nil && e.item.Kind != Pod && !n.hasLostStorage(e)
+		e.isRequired && (n.findLive(e.item.Ref) == nil || n.isCancelable(e.item) || n.findHolder(e.item) != nil) &&
+			e.item.Kind != Pod && !n.hasLostStorage(e)
 }
 
 func (n *intent) addChildren(parent *incarnation, reversed *cause, isRequired bool) {
@@ -278,5 +284,8 @@ func (n *intent) hasLostStorage(e *expectation) bool {
 
 // mustRecreate reports whether a plan that omits the item of e is wrong.
 func (n *intent) mustRecreate(e *expectation) bool {
+	if n.isCancelable(e.item) {
+		return e.isRequired && (e.item.Kind != Volume || !n.hasLostStorage(e))
+	}
 	return e.isRequired && !n.isLeftToController(e) && !n.hasLostStorage(e) && !n.isFinishedWork(e)
 }

@@ -76,7 +76,13 @@ func (r Request) String() string {
 	for _, flag := range []struct {
 		name  string
 		isSet bool
-	}{{" --prune", r.Prune}, {" --repeat-work", r.RepeatWork}, {" --keep-outcome", r.KeepOutcome}} {
+	}{
+		{" --prune", r.Prune},
+		{" --repeat-work", r.RepeatWork},
+		{" --keep-outcome", r.KeepOutcome},
+		{" --cancel-deletion", r.CancelsDeletion},
+		{" --overwrite-recreated", r.OverwritesRecreated},
+	} {
 		if flag.isSet {
 			text += flag.name
 		}
@@ -134,6 +140,9 @@ func formatWrite(write Write) string {
 	}
 	if decoded.object.GetDeletionTimestamp() != nil {
 		fields = append(fields, "TERMINATING")
+	}
+	if decoded.object.GetDeletionTimestamp() == nil && isMarked(decoded.object) {
+		fields = append(fields, "SUSPENDED")
 	}
 	for _, finalizer := range decoded.object.GetFinalizers() {
 		fields = append(fields, "+"+path.Base(finalizer))

@@ -22,6 +22,12 @@ const (
 	Sequential Scenario = "sequential"
 	// Racing has neither of those restrictions.
 	Racing Scenario = "racing"
+	// Stuck is Ordinary with a finalizer that never finishes, and an undelete with --cancel-deletion.
+	Stuck Scenario = "stuck"
+	// Incident is Sequential with such finalizers, --cancel-deletion, reinstallations and --overwrite-recreated.
+	Incident Scenario = "incident"
+	// ConcurrentIncident is Incident with the races of Racing.
+	ConcurrentIncident Scenario = "concurrent-incident"
 	// Reproducible is the part of Sequential whose results depend neither on the order of the controllers nor on time
 	// or generated names, in one namespace and without answers. A real control plane must therefore reach the same
 	// states.
@@ -30,7 +36,14 @@ const (
 
 // needsAnswers reports whether the histories have controllers that make deletions ambiguous, and users who answer
 // choices.
-func (s Scenario) needsAnswers() bool { return s == Sequential || s == Racing }
+func (s Scenario) needsAnswers() bool { return s == Sequential || s == Racing || s.hasIncidents() }
+
+func (s Scenario) hasIncidents() bool { return s == Incident || s == ConcurrentIncident }
+
+func (s Scenario) isOrdinary() bool { return s == Ordinary || s == Stuck }
+
+// HasRaces reports whether users act while the controllers do, so that a wrong plan can have a twin.
+func (s Scenario) HasRaces() bool { return s == Racing || s == ConcurrentIncident }
 
 func pickElement[T any](random *rand.Rand, elements ...T) T {
 	return elements[random.IntN(len(elements))]
@@ -68,11 +81,15 @@ func RunSeed(scenario Scenario, seed uint64, planner Planner) *Run {
 	if scenario == Reproducible {
 		g.kinds = reproducibleKinds
 	}
-	if scenario == Ordinary {
+	if scenario.isOrdinary() {
 		g.generateOrdinary()
 		return g.Run
 	}
 	for commandCount := 15 + g.random.IntN(44); len(g.Commands) < commandCount && g.Violation == nil && !g.hasCycle; {
+		if scenario.hasIncidents() && g.drawPercent(12) {
+			pickElement(g.random, g.cancelDeletion, g.reinstallObject)()
+			continue
+		}
 		pickElement(g.random, g.createObject, g.createObject, g.createObject, g.createObject, g.createObject, g.createObject,
 			g.editObject, g.editObject, g.editObject, g.editOwners, g.deleteObject, g.deleteObject, g.deleteObject,
 			g.deleteObject, g.rewindObjects, g.rewindObjects, g.revokeAndRewind)()
@@ -82,6 +99,9 @@ func RunSeed(scenario Scenario, seed uint64, planner Planner) *Run {
 }
 
 func (g *generator) generateOrdinary() {
+	if g.scenario == Stuck {
+		g.kinds = slices.Concat(g.kinds, []*Kind{Database, Database})
+	}
 	g.createObject()
 	for range 4 + g.random.IntN(16) {
 		pickElement(g.random, g.createObject, g.createObject, g.editObject)()
@@ -92,7 +112,51 @@ func (g *generator) generateOrdinary() {
 		Namespace, Definition, Deployment, StatefulSet, CronJob, Job, Database, Tenant)
 	g.submitCommand(Command{Verb: VerbDelete, Target: target.Ref, Policy: pickElement(g.random,
 		metav1.DeletePropagationBackground, metav1.DeletePropagationForeground)})
-	g.submitCommand(Command{Verb: VerbUndelete, Target: target.Ref})
+	g.submitRewind(Command{Verb: VerbUndelete, Target: target.Ref, CancelsDeletion: g.scenario == Stuck})
+}
+
+// submitRewind repeats a command that has suspended a deletion, as revctl does unless it is interrupted.
+func (g *generator) submitRewind(command Command) {
+	g.submitCommand(command)
+	if g.lastOutcome == OutcomeSuspended && (g.scenario == Stuck || g.drawPercent(90)) {
+		g.submitCommand(command)
+	}
+}
+
+// cancelDeletion deletes an object, and undeletes it with --cancel-deletion.
+func (g *generator) cancelDeletion() {
+	target := g.pickLive(func(item *incarnation) bool {
+		return item.Kind.isContainer() || len(item.object.GetFinalizers()) > 0 || len(g.cluster.listDependents(item)) > 0
+	}, append([]*Kind{Namespace, Definition}, g.kinds...)...)
+	if target != nil {
+		g.submitCommand(Command{Verb: VerbDelete, Target: target.Ref, Policy: pickPolicy(g.random)})
+		g.submitRewind(Command{Verb: VerbUndelete, Target: target.Ref, CancelsDeletion: true})
+	}
+}
+
+// reinstallObject deletes an object, repeats the creations of what is absent with new content, and restores it.
+func (g *generator) reinstallObject() {
+	target := g.pickLive(nil, append([]*Kind{Namespace, Namespace}, g.kinds...)...)
+	if target == nil {
+		return
+	}
+	creations := filterSlice(g.Commands, func(command Command) bool {
+		return command.Verb == VerbCreate && g.cluster.findLive(command.Target).isIntact()
+	})
+	sourceID := len(g.Commands) + 1
+	g.submitCommand(Command{Verb: VerbDelete, Target: target.Ref, Policy: pickPolicy(g.random)})
+	for _, command := range creations {
+		owner := g.cluster.findLive(command.Owner)
+		if g.cluster.canCreate(command.Target) && (owner == nil || g.isChangeable(owner)) && g.drawPercent(80) {
+			if command.Options.Content != "" {
+				command.Options.Content = g.newContent()
+			}
+			g.submitCommand(command)
+		}
+	}
+	g.submitCommand(Command{
+		Verb: VerbRestore, Target: target.Ref, SourceID: sourceID, Prune: g.drawPercent(20), OverwritesRecreated: true,
+	})
 }
 
 func (g *generator) drawPercent(percent int) bool { return g.random.IntN(100) < percent }
@@ -100,7 +164,7 @@ func (g *generator) drawPercent(percent int) bool { return g.random.IntN(100) < 
 func (g *generator) submitCommand(command Command) {
 	command.ID, command.Seed, command.MaxWriteCount = len(g.Commands)+1, g.random.Uint64(), unlimitedWrites
 	command.Delay = pickElement(g.random, 0, time.Second, time.Second, 10*time.Second, time.Minute, 6*time.Minute)
-	if g.scenario == Racing {
+	if g.scenario.HasRaces() {
 		command.MaxWriteCount = pickElement(g.random, 0, 0, 1, 2, 4, 8, unlimitedWrites, unlimitedWrites)
 	}
 	if command.Verb == VerbDelete && command.Target.Kind.isContainer() {
@@ -124,7 +188,7 @@ func (command Command) isReproducible() bool {
 }
 
 func (g *generator) isChangeable(item *incarnation) bool {
-	return item.isIntact() && (g.scenario == Racing || g.cluster.isStable(item))
+	return item.isIntact() && (g.scenario.HasRaces() || g.cluster.isStable(item))
 }
 
 // pickLive returns a random object that a user may change, or nil. matches may be nil.
@@ -150,7 +214,7 @@ func (g *generator) pickOwner(dependent Ref) Ref {
 
 func (g *generator) createObject() {
 	ref := Ref{Kind: pickElement(g.random, g.kinds...), Name: pickElement(g.random, "a", "b", "c")}
-	if g.scenario == Ordinary {
+	if g.scenario.isOrdinary() {
 		// Operators that compete for one name would replace each other's children.
 		ref.Name += fmt.Sprint(len(g.Commands))
 	}
@@ -200,8 +264,11 @@ func (g *generator) pickOptions(kind *Kind) Options {
 		}
 		options.AdoptsChildren = len(options.Children) > 0 && g.drawPercent(30)
 		options.Cleanup = pickElement(g.random, "", "", "", CleanupNothing, CleanupDependents)
-		if g.scenario != Ordinary && g.drawPercent(20) {
+		if !g.scenario.isOrdinary() && g.drawPercent(20) {
 			options.Cleanup = pickElement(g.random, CleanupNamedData, CleanupOverwrite)
+		}
+		if g.scenario == Stuck && g.drawPercent(70) || g.scenario.hasIncidents() && g.drawPercent(30) {
+			options.Cleanup = CleanupStuck
 		}
 	}
 	return options
@@ -322,5 +389,8 @@ func (g *generator) rewindObjects() {
 			command.Verb, command.Prune = VerbRestore, percentile < 15
 		}
 	}
-	g.submitCommand(command)
+	if g.scenario.hasIncidents() && g.drawPercent(60) {
+		command.CancelsDeletion, command.OverwritesRecreated = command.Verb == VerbUndelete, command.Verb == VerbRestore
+	}
+	g.submitRewind(command)
 }

@@ -113,6 +113,8 @@ type incarnation struct {
 	deletedChildren []*incarnation
 	// cachedResource is the version of a custom resource in the operator's cache, or nil.
 	cachedResource *CustomResource
+	// staleDeletionCount is the number of requests that the controller of a suspended container still makes.
+	staleDeletionCount int
 	// result is set when a Pod's container exits.
 	result podResult
 	// hasWaivedResult is true once --repeat-work or --keep-outcome has overridden result.
@@ -205,13 +207,15 @@ func (i *incarnation) wasOwnedBy(ancestor *incarnation) bool {
 	return slices.Contains(pending[1:], ancestor)
 }
 
-// listIntactVersions returns the versions before the deletion revision.
+// listIntactVersions returns the versions that are not terminating.
 func (i *incarnation) listIntactVersions() []objectVersion {
-	count := len(i.versions)
-	for i.deletion != nil && i.versions[count-1].revision >= i.deletion.revision {
-		count--
-	}
-	return i.versions[:count]
+	return filterSlice(i.versions, func(version objectVersion) bool { return !isMarked(version.object) })
+}
+
+// getObjectAt returns the version at revision, at which the object must exist.
+func (i *incarnation) getObjectAt(revision int64) Object {
+	earlier := filterSlice(i.versions, func(version objectVersion) bool { return version.revision <= revision })
+	return earlier[len(earlier)-1].object
 }
 
 // getIntactObject returns the element of listIntactVersions that is closest to the state at revision.

@@ -62,39 +62,53 @@ type judgment struct {
 	writes []decodedWrite
 	// cause is that of the plan's deletions.
 	cause *cause
+	// canceled are the terminating objects that the plan keeps.
+	canceled     []*incarnation
+	hasOverwrite bool
 }
 
 // IsRefused reports whether the plan must not be applied.
 func (p Plan) IsRefused() bool { return len(p.Choices)+len(p.Conflicts) > 0 }
 
 // judgePlan checks plan, and applies it unless it is refused or its writes are wrong.
-func (r *Run) judgePlan(request Request, plan Plan) {
+func (r *Run) judgePlan(request Request, plan Plan) Outcome {
 	c := r.cluster
 	if plan.IsRefused() {
 		r.checkRefusal(c.deriveIntent(request, nil), plan)
-		return
+		return OutcomeConflict
 	}
 	j, recreated := &judgment{Run: r, plan: plan, cause: &cause{c.getRevision()}}, map[lineage]Object{}
 	for _, write := range plan.Writes {
 		decoded, err := decodeWrite(write)
 		if err != nil {
 			r.reportViolation(IntendedValues, "undecodable write", "%s: %v", write.Key, err)
-			return
+			return OutcomeWrong
 		}
-		if object := decoded.object; object != nil && !getLast(c.byLineage[getLineage(object.GetUID())]).isLive() {
-			recreated[getLineage(object.GetUID())] = object
+		if object := decoded.object; object != nil {
+			last := getLast(c.byLineage[getLineage(object.GetUID())])
+			if !last.isLive() || !last.isIntact() && !isMarked(object) {
+				recreated[getLineage(object.GetUID())] = object
+			}
 		}
 		j.writes = append(j.writes, decoded)
 	}
 	j.intent = c.deriveIntent(request, recreated)
 	for _, runStep := range []func(){
-		j.checkWrites, j.checkOmissions, j.applyWrites, j.checkReferences, j.checkRepetition, j.waiveResults,
-		j.checkSurvival, j.checkWork, j.checkListing,
+		j.checkWrites, j.checkOmissions, j.applyWrites, j.checkReferences, j.checkCanceledReferences,
+		j.checkRepetition, j.waiveResults, j.checkSurvival, j.checkWork, j.checkListing,
 	} {
 		if r.Violation == nil {
 			runStep()
 		}
 	}
+	switch {
+	case len(j.canceled) > 0:
+		c.forgetCascades(j.canceled)
+		return OutcomeCanceled
+	case j.hasOverwrite:
+		return OutcomeOverwritten
+	}
+	return OutcomeRight
 }
 
 func decodeWrite(write Write) (decoded decodedWrite, err error) {
@@ -130,12 +144,14 @@ func (j *judgment) checkWrites() {
 			} else if needsAPIServerDeletion(live) {
 				j.reportViolation(NoRevival, "prune bypasses a finalizer", "%s", live)
 			}
-		case write.object.GetDeletionTimestamp() != nil && (live == nil || live.isIntact()):
+		case isMarked(write.object) && (live == nil || live.isIntact()):
 			j.reportViolation(IntendedValues, "terminating version", "%s", write.Ref)
 		case live == nil:
 			j.checkCreation(write)
 		case live.uid != write.object.GetUID():
 			j.reportViolation(IntendedValues, "live object gets another UID", "%s", live)
+		case !live.isIntact() && !isMarked(write.object):
+			j.checkCancellation(live, write.object)
 		default:
 			j.checkUpdate(live, GetContent(write.object))
 		}
@@ -161,6 +177,8 @@ func (n *intent) isChangedSinceRestore(ref Ref) bool {
 func (j *judgment) checkUpdate(live *incarnation, content string) {
 	switch intended := j.updates[live]; {
 	case content == GetContent(live.object):
+	case j.permitsOverwrite(live, content):
+		j.hasOverwrite = true
 	case intended == nil || j.isExcluded(live) || j.isChangedSinceRestore(live.Ref):
 		j.reportViolation(IntendedValues, "update outside the request", "%s gets %q", live, content)
 	case !j.isRestoredContent(live, content):
@@ -221,7 +239,7 @@ func (j *judgment) findRestoredVersion(item *incarnation) Object {
 
 func (j *judgment) checkOmissions() {
 	for _, e := range j.expectations {
-		if j.mustRecreate(e) && j.recreated[e.item.lineage] == nil {
+		if j.mustRecreate(e) && j.recreated[e.item.lineage] == nil && !j.isOverwritten(e) {
 			kind := fmt.Sprint("omission of an object that the ", e.item.deletion.actor, " deleted")
 			if j.getFinalObject(e.item.Ref) != nil {
 				kind = "omission of an object whose name another has"
@@ -238,7 +256,8 @@ func (j *judgment) checkOmissions() {
 			!j.isRestoredContent(item, GetContent(final)) {
 			j.reportViolation(NoOmission, "omission of an update", "%s, expected %q", item, GetContent(intended))
 		}
-		if j.request.Prune && final != nil && slices.Contains(j.newer, item) && j.mustPrune(item) {
+		if j.request.Prune && final != nil && slices.Contains(j.newer, item) && j.mustPrune(item) &&
+			len(j.listOverwritingExpectations(item)) == 0 {
 			j.reportViolation(NoOmission, "omission of a prune", "%s", item)
 		}
 	}
@@ -272,6 +291,10 @@ func (j *judgment) applyWrites() {
 		}
 		j.history[len(j.history)-1].RestoredFrom = cmp.Or(j.plan.SourceRevision, j.cause.baseRevision)
 	}
+	for _, item := range j.canceled {
+		item.deletion, item.staleDeletionCount = nil, 0 // revctl has waited for the end of the controller's pass.
+	}
+	j.expectations = slices.DeleteFunc(j.expectations, func(e *expectation) bool { return e.item.isIntact() })
 }
 
 // listRecreated returns the incarnations that the plan has created.
@@ -369,8 +392,13 @@ func (j *judgment) checkRepetition() {
 	}
 	if plan, err := j.planner(j.history, j.request, j.now); err != nil {
 		j.reportViolation(Idempotence, "planner error", "%v", err)
-	} else if !plan.IsRefused() && len(plan.Writes) > 0 {
-		j.reportViolation(Idempotence, "repetition writes again", "%s", plan.Writes[0].Key)
+	} else if !plan.IsRefused() {
+		for _, write := range plan.Writes {
+			// What a cancellation has left absent counts as deleted directly from then on.
+			if len(j.canceled) == 0 || !slices.Contains(j.plan.OmittedKeys, write.Key) {
+				j.reportViolation(Idempotence, "repetition writes again", "%s", write.Key)
+			}
+		}
 	}
 }
 

@@ -29,6 +29,8 @@ const (
 	// CleanupNamedData deletes the Secret and ConfigMap with the object's name, whatever their owners are.
 	CleanupNamedData Cleanup = "delete-named-data"
 	CleanupOverwrite Cleanup = "overwrite-data"
+	// CleanupStuck is CleanupDependents, but never removes the finalizer.
+	CleanupStuck Cleanup = "stuck"
 )
 
 // Options parameterize NewObject. They are also the spec of a custom resource.

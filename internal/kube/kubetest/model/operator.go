@@ -62,6 +62,7 @@ func (c *Cluster) runCleanup(item *incarnation) {
 		return target.isIntact() && c.needsCleanup(cleanup, item, target)
 	}))
 	switch {
+	case target == nil && cleanup == CleanupStuck:
 	case target == nil:
 		c.removeFinalizer(item, CleanupFinalizer)
 	case cleanup == CleanupOverwrite:
@@ -82,7 +83,7 @@ func (c *Cluster) needsCleanup(cleanup Cleanup, owner, target *incarnation) bool
 	isDependent := findOwnerReference(target.object, owner.uid) != nil
 	hasData := target.Kind == Secret || target.Kind == ConfigMap
 	switch cleanup {
-	case CleanupDependents:
+	case CleanupDependents, CleanupStuck:
 		return isDependent && len(c.listDeletedParents(target)) > 0
 	case CleanupNamedData:
 		return hasData && target.Namespace == owner.Namespace && target.Name == owner.Name &&

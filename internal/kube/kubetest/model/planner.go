@@ -31,6 +31,8 @@ type Request struct {
 	// Revision is the revision to restore. An undelete ignores the deletions up to it, like --since.
 	Revision int64
 	Prune    bool
+	// CancelsDeletion is --cancel-deletion of an undelete, and OverwritesRecreated --overwrite-recreated of a restore.
+	CancelsDeletion, OverwritesRecreated bool
 	// FirstWritten and LastWritten are the range of --written-in in an undo, whose Revision is FirstWritten-1.
 	FirstWritten, LastWritten int64
 	// LastReverted makes the command a revert of the revisions after Revision and up to it.
@@ -55,9 +57,11 @@ type Candidate struct {
 type Plan struct {
 	SourceRevision int64
 	// Writes are in the order of execution, and include adoptions and updates of volumes.
-	Writes    []Write
-	Choices   []Choice
-	Conflicts []Conflict
+	Writes []Write
+	// Suspensions stop the deletion of a Namespace or CRD. If there are any, the request is then planned again.
+	Suspensions []Write
+	Choices     []Choice
+	Conflicts   []Conflict
 	// OmittedKeys are the deleted objects that the plan lists but does not recreate.
 	OmittedKeys []string
 }

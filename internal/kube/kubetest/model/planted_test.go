@@ -53,8 +53,8 @@ var plantedBugs = []struct{ name, path, original, replacement, expectedKind stri
 		"a flag omits",
 	},
 	{
-		"Rule3TakesDirectChildren", "plan/children.go",
-		"!child.IsCascaded || child.DeletionRevision <= baseRevision ||", "", "revival of a direct",
+		"Rule3TakesDirectChildren", "plan/cancel.go",
+		"child.IsCascaded && child.DeletionRevision > baseRevision &&", "", "revival of a direct",
 	},
 	{"Rule3IsNotRecursive", "plan/children.go", "p.addChildren(step, revision)", "", "omission of an object"},
 	{
@@ -99,6 +99,15 @@ var plantedBugs = []struct{ name, path, original, replacement, expectedKind stri
 	{
 		"WorkChoiceIsGuessed", "kinds/jobhistory.go", "case request.RepeatWork ||", "case true ||",
 		"completed work is repeated",
+	},
+	{
+		"CancellationCoversDirectDeletions", "plan/cancel.go", "if isTerminating && child.GetIntactVersion() == nil &&",
+		"if isTerminating || false &&", "cancellation of a direct",
+	},
+	{"CancellationLosesFinalizer", "cancel.go", "if intact.GetObject() != nil {", "if false {", "wrong finalizers"},
+	{
+		"OverwriteOmitsChildren", "plan/children.go", "!p.isNameTaken(root) || root.Overwrites ||",
+		"!p.isNameTaken(root) ||", "omission of an object",
 	},
 	{
 		"OrdinaryDeletionIsChoice", "plan/choice.go", "if len(rivals) > 1 {", "if len(rivals) > 0 {",

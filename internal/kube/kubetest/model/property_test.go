@@ -22,11 +22,13 @@ var (
 	firstSeed = flag.Uint64("model.seed", 0, "the seed of the first history")
 )
 
-var scenarios = []model.Scenario{model.Ordinary, model.Sequential, model.Racing}
+var scenarios = []model.Scenario{
+	model.Ordinary, model.Sequential, model.Racing, model.Stuck, model.Incident, model.ConcurrentIncident,
+}
 
 // hasTwin reports whether the wrong plan of run is right for another racing history with the same versions.
 func hasTwin(scenario model.Scenario, run *model.Run) bool {
-	return run.Violation != nil && scenario == model.Racing && run.FindTwin() != nil
+	return run.Violation != nil && scenario.HasRaces() && run.FindTwin() != nil
 }
 
 // TestFormerlyWrongPlans repeats histories whose bugs the seeds of CI do not reach.
@@ -49,6 +51,10 @@ func TestFormerlyWrongPlans(t *testing.T) {
 		{"DependentOfPrunedOwnerIsSkipped", model.Racing, 3057374},
 		{"RepeatedWorkRemovesEarlierFailure", model.Racing, 3061427},
 		{"FormerReferenceFormsNoCycle", model.Sequential, 4062118},
+		{"LiveOwnerDoesNotOrderEvaluation", model.Racing, 4070531},
+		{"EarlierPruneKeepsDirectDeletion", model.Racing, 5048989},
+		{"RepeatedIncludeKeepsBaseRevision", model.Sequential, 5087666},
+		{"OverwriteRestoresClaimsOfAddedReplicas", model.Incident, 4224},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			if run := model.RunSeed(test.scenario, test.seed, modeladapter.PlanRewind); run.Violation != nil {

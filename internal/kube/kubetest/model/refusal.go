@@ -15,6 +15,14 @@ func (r *Run) checkRefusal(n *intent, plan Plan) {
 	if r.scenario == Ordinary && isSettled && !isExpiredJob {
 		r.reportViolation(NoNeedlessRefusal, "refusal of an ordinary undelete", "%s", fmt.Sprint(plan.Choices, plan.Conflicts))
 	}
+	// After the controllers have finished, only a Pod or Job can keep a cancellation waiting.
+	isSettled = r.isIdle && !slices.ContainsFunc(n.live, func(item *incarnation) bool {
+		return !item.isIntact() && (!n.isCancelable(item) || len(n.listExpectations(item.lineage)) == 0)
+	})
+	if r.scenario == Stuck && isSettled {
+		r.reportViolation(NoNeedlessRefusal, "refusal of an ordinary cancellation", "%s",
+			fmt.Sprint(plan.Choices, plan.Conflicts))
+	}
 	if len(plan.Conflicts) > 0 && len(plan.Choices) == 0 && isSettled && !n.hasObstacle() {
 		r.reportViolation(NoNeedlessRefusal, "conflict without a cause", "%s: %s", plan.Conflicts[0].Key, plan.Conflicts[0].Reason)
 	}
@@ -25,7 +33,7 @@ func (n *intent) hasObstacle() bool {
 	for _, e := range n.expectations {
 		item := e.item
 		lacksContainer := slices.ContainsFunc(item.containerRefs, func(container Ref) bool {
-			return n.findLive(container) == nil &&
+			return !n.findLive(container).isIntact() &&
 				!slices.ContainsFunc(n.expectations, func(e *expectation) bool { return e.item.Ref == container && e.isRequired })
 		})
 		if item.Kind == StatefulSet && n.condemnsOrphans(item.Ref, e.intended) {
@@ -35,7 +43,8 @@ func (n *intent) hasObstacle() bool {
 			return true
 		}
 		isNamed := item.key == n.request.Key
-		if lacksContainer || n.findLive(item.Ref) != nil || undoesBinding(e.intended, item.object) ||
+		if lacksContainer || n.findLive(item.Ref) != nil && !n.isCancelable(item) && !n.canOverwrite(e) ||
+			undoesBinding(e.intended, item.object) ||
 			item.Kind == Volume && n.hasLostStorage(e) || isNamed && !n.mustRecreate(e) {
 			return true
 		}

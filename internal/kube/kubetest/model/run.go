@@ -21,7 +21,12 @@ const (
 	// OutcomeChoice has choices whose true answers cannot be given together.
 	OutcomeChoice   Outcome = "choice"
 	OutcomeConflict Outcome = "conflict"
-	OutcomeWrong    Outcome = "wrong"
+	// OutcomeSuspended is the first half of an undelete that cancels the deletion of a Namespace or CRD.
+	OutcomeSuspended Outcome = "suspended"
+	// OutcomeCanceled and OutcomeOverwritten are right plans that keep a terminating object, or overwrite a holder.
+	OutcomeCanceled    Outcome = "canceled"
+	OutcomeOverwritten Outcome = "overwritten"
+	OutcomeWrong       Outcome = "wrong"
 )
 
 // Run is the execution of a history.
@@ -42,6 +47,7 @@ type Run struct {
 	// lastPlan was made from the first lastHistoryLength versions.
 	lastPlan          Plan
 	lastHistoryLength int
+	lastOutcome       Outcome
 	isIdle            bool
 	// repeatedWork has the Jobs, CronJobs and Pods that a restore with --repeat-work has recreated.
 	repeatedWork map[lineage]bool
@@ -70,7 +76,8 @@ func (r *Run) Execute(command Command) {
 	c := r.cluster
 	c.random, r.Commands, r.baseRevisions[command.ID] = rand.New(rand.NewPCG(command.Seed, 0)), append(r.Commands, command), c.getRevision()
 	if request, isRewind := r.buildRequest(command); isRewind {
-		r.OutcomeCounts[r.executeRewind(command.ID, request)]++
+		r.lastOutcome = r.executeRewind(command.ID, request)
+		r.OutcomeCounts[r.lastOutcome]++
 	} else {
 		c.executeRequest(command)
 	}
@@ -105,9 +112,13 @@ func (r *Run) buildRequest(command Command) (request Request, isRewind bool) {
 		return Request{}, false
 	}
 	request = Request{IsUndelete: command.Verb == VerbUndelete, Prune: command.Prune}
+	request.CancelsDeletion, request.OverwritesRecreated = command.CancelsDeletion, command.OverwritesRecreated
 	if command.SourceID > 0 {
 		source := slices.IndexFunc(r.Commands, func(source Command) bool { return source.ID >= command.SourceID })
 		request.Revision = r.baseRevisions[r.Commands[source].ID]
+		if !request.IsUndelete {
+			request.Revision = r.cluster.skipCanceledDeletions(request.Revision)
+		}
 	}
 	switch {
 	case command.IsNamespaceFlag:
@@ -135,11 +146,14 @@ func (r *Run) executeRewind(commandID int, request Request) Outcome {
 		plan, err = r.planner(c.history, request, c.now)
 	}
 	r.requests[commandID], r.lastPlan, r.lastHistoryLength = request, plan, len(c.history)
-	firstWritten := c.getRevision() + 1
+	firstWritten, outcome := c.getRevision()+1, OutcomeRight
 	if err != nil {
 		r.reportViolation(NoNeedlessRefusal, "planner error", "%v", err)
+	} else if r.Violation == nil && !plan.IsRefused() && len(plan.Suspensions) > 0 {
+		r.applySuspensions(request, plan)
+		outcome = OutcomeSuspended
 	} else if r.Violation == nil {
-		r.judgePlan(request, plan)
+		outcome = r.judgePlan(request, plan)
 	}
 	switch {
 	case r.Violation != nil:
@@ -148,13 +162,15 @@ func (r *Run) executeRewind(commandID int, request Request) Outcome {
 		return OutcomeConflict
 	case len(plan.Choices) > 0:
 		return OutcomeChoice
+	case outcome == OutcomeSuspended || outcome == OutcomeCanceled:
+		return outcome // Their undo is a deletion through the API.
 	case len(plan.Writes) > 0:
 		r.rewinds = append(r.rewinds, appliedRewind{commandID, firstWritten, firstWritten + int64(len(plan.Writes)) - 1})
 	case roundCount == 0:
 		return OutcomeEmpty
 	}
-	if roundCount > 0 {
+	if roundCount > 0 && outcome == OutcomeRight {
 		return OutcomeAnswered
 	}
-	return OutcomeRight
+	return outcome
 }

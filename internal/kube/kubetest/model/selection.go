@@ -43,6 +43,11 @@ func isInContainer(item *incarnation, containerKey string) bool {
 func (n *intent) selectName(last *incarnation) (roots []expectation) {
 	revision := n.request.Revision
 	if n.request.IsUndelete {
+		if n.isCancelable(last) && last.deletion.revision > revision && n.findOriginal(last) == last {
+			root := newExpectation(last, last.deletion.getLastCause(), true)
+			root.needsAnswer = n.mayBeRevoked(last)
+			return []expectation{root}
+		}
 		if last.isLive() || last.removalRevision <= revision {
 			return nil
 		}
@@ -75,7 +80,8 @@ func (n *intent) selectName(last *incarnation) (roots []expectation) {
 	if !source.existsAt(revision) {
 		// Only the restore of the terminating Namespace or CRD itself must reverse the part that had been done.
 		root.isRequired = slices.ContainsFunc(source.deletion.containers, func(container *incarnation) bool {
-			return container.isDeletedAt(source.deletion.revision) && n.isSelected(container)
+			return container.isDeletedAt(source.deletion.revision) && container.existsAt(revision) &&
+				n.isSelected(container)
 		})
 	}
 	if slices.Min(source.deletion.listBaseRevisions()) < revision {

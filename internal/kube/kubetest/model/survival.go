@@ -26,7 +26,7 @@ func (j *judgment) checkSurvival() {
 		isUpdated := j.updates[item] != nil && slices.Contains(stableItems, item) &&
 			GetContent(item.getIntactObject(j.cause.baseRevision)) !=
 				GetContent(item.getIntactObject(j.cause.baseRevision+int64(len(j.writes))))
-		if isUpdated || slices.Contains(recreated, item) {
+		if isUpdated || slices.Contains(recreated, item) || slices.Contains(j.canceled, item) {
 			j.reportViolation(Survival, "the "+string(item.deletion.actor)+" deletes a restored object", "%s", item)
 		} else if slices.Contains(item.deletion.causes, j.cause) && !j.isNewer(item) && (item.Kind.isData() || !hasController(item.object)) {
 			j.reportViolation(Survival, "a prune cascades to an older object", "%s", item)

@@ -9,7 +9,7 @@ import (
 )
 
 // isInterruptedRun reports whether e is for an unfinished Job that was deleted with its CronJob. A restore need not
-// resume a run that is newer than its revision.
+// resume a run that is newer than its revision, or that of an overwritten CronJob, which has its own runs.
 func (n *intent) isInterruptedRun(e *expectation) bool {
 	if e.item.Kind != Job || !n.request.IsUndelete && n.isNewer(e.item) {
 		return false
@@ -17,6 +17,7 @@ func (n *intent) isInterruptedRun(e *expectation) bool {
 	cronJob, job := getLast(filterKind(e.item.deletion.owners, CronJob)), e.item.object.(*batchv1.Job)
 	bounds := n.countWork(e.item)
 	if cronJob == nil || cronJob != getLast(n.byLineage[cronJob.lineage]) || cronJob.isLive() ||
+		n.findHolder(cronJob) != nil ||
 		!n.hasFutureOwner([]*incarnation{cronJob}) {
 		return false
 	}

@@ -10,6 +10,9 @@ import (
 	"strings"
 	"time"
 
+	corev1 "k8s.io/api/core/v1"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/apply"
@@ -47,13 +50,23 @@ func PlanRewind(history []model.Version, request model.Request, now time.Time) (
 	if len(result.Choices)+len(result.Conflicts) > 0 {
 		return result, nil
 	}
+	suspensions, err := plan.ListSuspensionWrites(ctx, plan.ListCanceledContainers(), corev1.NamespaceTerminating)
+	if err != nil {
+		return result, err
+	}
 	writes, err := plan.ListWrites(ctx)
+	result.Suspensions, result.Writes = convertWrites(suspensions), convertWrites(writes)
+	return result, err
+}
+
+// convertWrites omits the guards.
+func convertWrites(writes []*historypb.RestoreWrite) (converted []model.Write) {
 	for _, write := range writes {
 		if write.GetValue() != nil || write.GetDelete() {
-			result.Writes = append(result.Writes, model.Write{Key: string(write.Key), Value: write.GetValue()})
+			converted = append(converted, model.Write{Key: string(write.Key), Value: write.GetValue()})
 		}
 	}
-	return result, err
+	return converted
 }
 
 // convertRequest builds the request that revctl builds from the same command line.
@@ -61,6 +74,7 @@ func convertRequest(history []model.Version, request model.Request) kube.Request
 	converted := kube.Request{
 		Undelete: request.IsUndelete, Revision: request.Revision, Prune: request.Prune, RepeatWork: request.RepeatWork,
 		KeepOutcome: request.KeepOutcome, Includes: map[string]int64{},
+		CancelDeletion: request.CancelsDeletion, OverwriteRecreated: request.OverwritesRecreated,
 		Filter: kube.Filter{ExcludedKeys: request.ExcludedKeys},
 	}
 	for _, candidate := range request.Includes {

@@ -1,0 +1,152 @@
+package kube_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	appsv1 "k8s.io/api/apps/v1"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+)
+
+const (
+	stuckKey         = "/registry/configmaps/shop/stuck"
+	passwordKey      = "/registry/secrets/shop/password"
+	cleanupFinalizer = "example.com/cleanup"
+)
+
+var cancelDeletion = kube.Request{Undelete: true, CancelDeletion: true}
+
+func newStuckConfigMap(finalizers ...string) *corev1.ConfigMap {
+	configMap := &corev1.ConfigMap{ObjectMeta: kubetest.NewMetadata("stuck")}
+	configMap.Finalizers = finalizers
+	return configMap
+}
+
+func (f *fixture) putTerminating(key string, object runtime.Object) (revision int64) {
+	object.(metav1.Object).SetDeletionTimestamp(new(metav1.Unix(1, 0)))
+	return f.putObject(key, object)
+}
+
+func (f *fixture) putStuckContent() {
+	f.putObject(stuckKey, newStuckConfigMap(cleanupFinalizer))
+	f.putObject(passwordKey, &corev1.Secret{ObjectMeta: kubetest.NewMetadata("password")})
+}
+
+// deleteStuckNamespace deletes the objects of putStuckContent, of which the ConfigMap remains.
+func (f *fixture) deleteStuckNamespace() (revision int64) {
+	f.putTerminating(namespaceKey, newNamespace())
+	f.deletePrefix(passwordKey)
+	return f.putTerminating(stuckKey, newStuckConfigMap(cleanupFinalizer))
+}
+
+func (f *fixture) planCancellation() *apply.Plan {
+	return f.makePlan(client.SelectKey(namespaceKey), cancelDeletion)
+}
+
+var expectedCancellation = []string{"update namespace/shop", "update configmap/stuck", "create secret/password"}
+
+func TestCancellationKeepsFieldsThatChangedAfterThePlan(t *testing.T) {
+	f := startFixture(t)
+	f.putObject(stuckKey, newStuckConfigMap("example.com/first", cleanupFinalizer))
+	f.putTerminating(stuckKey, newStuckConfigMap("example.com/first", cleanupFinalizer, "foregroundDeletion"))
+	planned := f.makePlan(client.SelectKey(stuckKey), cancelDeletion)
+	f.putTerminating(stuckKey, newStuckConfigMap(cleanupFinalizer, "example.com/later", "foregroundDeletion"))
+	require.NoError(t, f.applyPlan(planned))
+	kept := readObject[*corev1.ConfigMap](f, stuckKey)
+	require.Nil(t, kept.DeletionTimestamp)
+	require.Equal(t, []string{"example.com/first", cleanupFinalizer, "example.com/later"}, kept.Finalizers)
+}
+
+func TestCancellationWritesNothingAfterTheDeletionHasFinished(t *testing.T) {
+	f := startFixture(t)
+	f.putStuckContent()
+	f.deleteStuckNamespace()
+	planned := f.planCancellation()
+	require.Equal(t, expectedCancellation, listDecisions(planned))
+	f.deletePrefix(stuckKey)
+	require.ErrorIs(t, f.applyPlan(planned), client.ErrConflict)
+	require.Zero(t, f.countKeys(passwordKey))
+	require.NotNil(t, readObject[*corev1.Namespace](f, namespaceKey).DeletionTimestamp)
+}
+
+func TestCancellationOfDeletionThatBeganBeforeTheWindow(t *testing.T) {
+	f := startFixture(t)
+	f.putStuckContent()
+	f.deleteStuckNamespace()
+	f.putTerminating(namespaceKey, newNamespace())
+	f.purgeHistory(f.putValue("unrelated", ""))
+	requireDecision(t, f.planCancellation(), kube.ActionConflict, "its deletion began before the history window")
+
+	request := cancelDeletion
+	request.AllowUnchecked = true
+	planned := f.makePlan(client.SelectKey(namespaceKey), request)
+	require.Equal(t, expectedCancellation[:2], listDecisions(planned))
+	require.NoError(t, f.applyPlan(planned))
+	require.Equal(t, []string{cleanupFinalizer}, readObject[*corev1.ConfigMap](f, stuckKey).Finalizers)
+	require.Equal(t, []corev1.FinalizerName{corev1.FinalizerKubernetes},
+		readObject[*corev1.Namespace](f, namespaceKey).Spec.Finalizers)
+}
+
+func TestCancellationTakesExpiredContentFromBackup(t *testing.T) {
+	f := startFixture(t)
+	f.putStuckContent()
+	f.putValueWithBackup("unrelated", "")
+	f.putValue("unrelated", "")
+	f.deleteStuckNamespace()
+	f.purgeHistory(f.putValue("unrelated", ""))
+	planned := f.planCancellation()
+	require.Equal(t, expectedCancellation, listDecisions(planned))
+	require.NoError(t, planned.SuspendDeletions(t.Context()))
+	require.NoError(t, f.applyPlan(f.planCancellation()))
+	require.EqualValues(t, 1, f.countKeys(passwordKey))
+}
+
+func TestCancellationRefusesEncryptedContentThatMayBeTerminating(t *testing.T) {
+	f := startFixture(t)
+	f.putValue(passwordKey, "k8s:enc:aescbc:v1:key:intact")
+	f.putTerminating(namespaceKey, newNamespace())
+	f.putValue(passwordKey, "k8s:enc:aescbc:v1:key:marked")
+	requireDecision(t, f.planCancellation(), kube.ActionConflict, "its terminating objects cannot be recognized")
+}
+
+func TestCancellationLeavesPodsAndNamesStalledController(t *testing.T) {
+	f := startFixture(t)
+	replicaSet := &appsv1.ReplicaSet{ObjectMeta: kubetest.NewMetadata("web")}
+	controlled := &corev1.Pod{ObjectMeta: kubetest.NewMetadata("web-1")}
+	bare := &corev1.Pod{ObjectMeta: kubetest.NewMetadata("bare")}
+	controlled.OwnerReferences = []metav1.OwnerReference{
+		*metav1.NewControllerRef(replicaSet, appsv1.SchemeGroupVersion.WithKind("ReplicaSet")),
+	}
+	f.putObject("/registry/replicasets/shop/web", replicaSet)
+	f.putObject("/registry/pods/shop/web-1", controlled)
+	f.putObject("/registry/pods/shop/bare", bare)
+	f.putTerminating(namespaceKey, newNamespace())
+	f.deletePrefix("/registry/pods/shop/web-1")
+	f.putTerminating("/registry/pods/shop/bare", bare)
+	planned := f.planCancellation()
+	require.Equal(t, []string{"update namespace/shop", "conflict pod/bare", "skip pod/web-1"}, listDecisions(planned))
+	requireDecision(t, planned, kube.ActionUpdate, "awaits the Pods that were refused to replicaset/web")
+}
+
+func TestRestoreOfRevisionInsideCanceledDeletionPrunesNothing(t *testing.T) {
+	f := startFixture(t)
+	f.putStuckContent()
+	revision := f.deleteStuckNamespace()
+	require.NoError(t, f.applyPlan(f.planCancellation()))
+	edited := newStuckConfigMap(cleanupFinalizer)
+	edited.Data = map[string]string{"size": "2"}
+	f.putObject(stuckKey, edited)
+	planned := f.makePlan(client.SelectKey(namespaceKey), kube.Request{Revision: revision, Prune: true})
+	require.Equal(t, []string{"update configmap/stuck", "unchanged secret/password"}, listDecisions(planned)[1:])
+	require.NoError(t, f.applyPlan(planned))
+	restored := readObject[*corev1.ConfigMap](f, stuckKey)
+	require.Nil(t, restored.DeletionTimestamp)
+	require.Empty(t, restored.Data)
+}
