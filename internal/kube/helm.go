@@ -7,11 +7,11 @@ import (
 	"encoding/json"
 	"io"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 
 	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/runtime/schema"
 )
 
 const (
@@ -21,8 +21,22 @@ const (
 	maxHelmRecordBytes = 64 << 20
 )
 
-// manifestNamespacePattern also matches the namespaces that an object only refers to.
-var manifestNamespacePattern = regexp.MustCompile(`namespace"?:[ \t]*["']?([a-z0-9-]+)`)
+// These patterns avoid parsing megabytes of YAML. The first also matches the namespaces that an object only refers to.
+var (
+	manifestNamespacePattern = regexp.MustCompile(`namespace["']?\s*:\s*["']?([a-z0-9-]+)(:?)`)
+	manifestKindPattern      = regexp.MustCompile(`(?m)^kind: *["']?(\w+)`)
+	manifestVersionPattern   = regexp.MustCompile(`(?m)^apiVersion: *["']?([\w./-]+)`)
+)
+
+// HelmScope tells where the objects of a release can be. A greater value includes the lesser ones.
+type HelmScope int
+
+// The values of HelmScope.
+const (
+	HelmScopeNamespace HelmScope = iota
+	HelmScopeClusterScoped
+	HelmScopeAll
+)
 
 // HelmRelease identifies the objects that Helm has annotated for a release, and its records. A record is the Secret or
 // ConfigMap that describes one Helm revision.
@@ -59,8 +73,8 @@ func (r HelmRelease) containsObject(object *Object) bool {
 	return release == r || r.GetRecordNumber(object.InferRef("", "")) != 0
 }
 
-// IsConfinedTo reports whether the manifest in record names no other namespace than that of the release.
-func (r HelmRelease) IsConfinedTo(record *Object) bool {
+// FindScope returns a scope that includes the objects of the manifest in record.
+func (r HelmRelease) FindScope(record *Object) HelmScope {
 	encoded := []byte(ConvertObject[corev1.ConfigMap](record).Data["release"])
 	if record.IsSecret() {
 		encoded = ConvertObject[corev1.Secret](record).Data["release"]
@@ -68,10 +82,26 @@ func (r HelmRelease) IsConfinedTo(record *Object) bool {
 	var content struct{ Manifest string }
 	reader, err := gzip.NewReader(base64.NewDecoder(base64.StdEncoding, bytes.NewReader(encoded)))
 	if err != nil || json.NewDecoder(io.LimitReader(reader, maxHelmRecordBytes)).Decode(&content) != nil {
-		return false
+		return HelmScopeAll
 	}
-	return !slices.ContainsFunc(manifestNamespacePattern.FindAllStringSubmatch(content.Manifest, -1),
-		func(match []string) bool { return match[1] != r.Namespace })
+	for _, match := range manifestNamespacePattern.FindAllStringSubmatch(content.Manifest, -1) {
+		// With a colon, the word is the next key, as in the schema of a CRD.
+		if match[1] != r.Namespace && match[2] == "" {
+			return HelmScopeAll
+		}
+	}
+	for document := range strings.SplitSeq(strings.TrimPrefix(content.Manifest, "---"), "\n---") {
+		kind := manifestKindPattern.FindStringSubmatch(document)
+		version := manifestVersionPattern.FindStringSubmatch(document)
+		if kind == nil || version == nil {
+			return HelmScopeClusterScoped
+		}
+		resource := FindResourceByKind(schema.FromAPIVersionAndKind(version[1], kind[1]).GroupKind())
+		if resource == nil || !resource.Namespaced {
+			return HelmScopeClusterScoped
+		}
+	}
+	return HelmScopeNamespace
 }
 
 // HelmWrite is one write of a record.

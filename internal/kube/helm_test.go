@@ -43,23 +43,27 @@ func TestFindHelmOperations(t *testing.T) {
 	}
 }
 
-// FuzzHelmRecord requires that a record is confined only if it can be decoded and names no other namespace.
+// FuzzHelmRecord requires that no other content of a manifest hides an object from FindScope.
 func FuzzHelmRecord(f *testing.F) {
 	f.Add("metadata:\n  namespace: shop\n")
 	f.Add("{metadata: {namespace: \"kube-system\"}}")
 	f.Fuzz(func(t *testing.T, manifest string) {
 		release := kube.HelmRelease{Namespace: "shop", Name: "web"}
-		isConfined := func(manifest string) bool {
+		findScope := func(manifest string) kube.HelmScope {
 			var compressed bytes.Buffer
 			writer := gzip.NewWriter(&compressed)
 			fmt.Fprintf(writer, `{"manifest":%q}`, manifest)
 			require.NoError(t, writer.Close())
-			return release.IsConfinedTo(
-				newHelmRecord(t, "deployed", base64.StdEncoding.AppendEncode(nil, compressed.Bytes())),
-			)
+			content := base64.StdEncoding.AppendEncode(nil, compressed.Bytes())
+			return release.FindScope(newHelmRecord(t, "deployed", content))
 		}
-		require.True(t, isConfined("namespace: shop"))
-		require.False(t, isConfined(manifest+"\n  namespace: other"))
-		require.False(t, release.IsConfinedTo(newHelmRecord(t, "deployed", []byte("?"+manifest))))
+		const service = "---\n# Source: web.yaml\napiVersion: v1\nkind: Service\nmetadata: {namespace: shop}\n"
+		require.Equal(t, kube.HelmScopeNamespace, findScope(service+service))
+		documents := []string{"apiVersion: v1\nkind: Node", "apiVersion: a.b/v1\nkind: Service", "{kind: Node}"}
+		for _, document := range documents {
+			require.Greater(t, findScope(service+manifest+"\n---\n"+document), kube.HelmScopeNamespace)
+		}
+		require.Equal(t, kube.HelmScopeAll, findScope("namespace: other\n---\n"+manifest))
+		require.Equal(t, kube.HelmScopeAll, release.FindScope(newHelmRecord(t, "deployed", []byte("?"+manifest))))
 	})
 }

@@ -27,7 +27,7 @@ func writeRelease(b *testing.B, connection *clientv3.Client) (upgradeRevision in
 	}
 	var content bytes.Buffer
 	writer := gzip.NewWriter(&content)
-	fmt.Fprint(writer, `{"manifest": "namespace: team-3"}`)
+	fmt.Fprint(writer, `{"manifest": "apiVersion: apps/v1\nkind: Deployment"}`)
 	require.NoError(b, writer.Close())
 	putRecord := func(number int, status string) {
 		record := &corev1.Secret{ObjectMeta: kubetest.NewMetadata(fmt.Sprint("sh.helm.release.v1.web.v", number))}

@@ -32,14 +32,15 @@ func (a *app) resolveHelmRelease(ctx context.Context, flags targetFlags, argumen
 		arguments:      []string{"--helm-release", release.Name, "-n", release.Namespace},
 		helmOperations: kube.FindHelmOperations(writes),
 	}
-	selected.WithClusterScoped = true
-	isChecked := map[string]bool{}
+	// A narrower selection lets the server filter the keys of all other writes.
+	scope, isChecked := kube.HelmScopeNamespace, map[string]bool{}
 	for _, write := range writes {
 		if record := write.Record; record != nil && !isChecked[string(record.Metadata.GetUID())] {
-			if isChecked[string(record.Metadata.GetUID())] = true; !release.IsConfinedTo(record) {
-				selected.Selection = kube.Selection{Keys: client.SelectPrefix(a.store.Prefix)}
-			}
+			scope, isChecked[string(record.Metadata.GetUID())] = max(scope, release.FindScope(record)), true
 		}
+	}
+	if selected.WithClusterScoped = scope == kube.HelmScopeClusterScoped; scope == kube.HelmScopeAll {
+		selected.Selection = kube.Selection{Keys: client.SelectPrefix(a.store.Prefix)}
 	}
 	return selected, nil
 }
