@@ -119,5 +119,6 @@ Each entry records a design decision: the problem, the options with their measur
 - [fleet-tools](fleet-tools.md): Releases, `revctl doctor` and `revctl kubeadm`.
 - [kubectl-rewind](kubectl-rewind.md): Rewinding with namespaced RBAC, on a filtered view of the store.
 - [cancel-deletion](cancel-deletion.md): Keeping objects whose deletion is stuck.
+- [revert](revert.md): Reverting one change, or one Helm operation, by a merge of three versions.
 - [rewind-planner](rewind-planner.md): Planning rewinds by rules on a graph of incarnations.
 - [users-and-roles](users-and-roles.md): Users, roles, locks and elections.
