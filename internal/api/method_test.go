@@ -70,6 +70,10 @@ func (u namedUpstream) ForwardStream(string, grpc.ServerStream) error      { ret
 func (namedUpstream) ProbeEndpoints(context.Context, []byte, uint64) error { return nil }
 func (namedUpstream) ProbeLeader(context.Context) error                    { return nil }
 
+func (u namedUpstream) RenewLeases(context.Context, []int64, func(*pb.LeaseKeepAliveResponse) error) error {
+	return u.newError()
+}
+
 // emptyCluster is a member whose administrative calls succeed without effect.
 type emptyCluster struct{ *localBackend }
 

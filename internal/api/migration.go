@@ -39,6 +39,7 @@ var linearizableReadSuffix = mem.SliceBuffer{7 << 3, 0}
 // EtcdForwarder repeats calls on the source of a migration. See relay.Etcd.
 type EtcdForwarder interface {
 	CallForwarder
+	RenewLeases(ctx context.Context, leaseIDs []int64, deliver func(*pb.LeaseKeepAliveResponse) error) error
 	ProbeEndpoints(ctx context.Context, endpoints []byte, expectedClusterID uint64) error
 }
 

@@ -3,14 +3,10 @@ package api
 import (
 	"cmp"
 	"context"
-	"io"
 	"slices"
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/status"
@@ -57,40 +53,21 @@ func (c *renewalCall) forwardRenewalBatch(renewals []*renewal) {
 	calls.Wait()
 }
 
-func (c *renewalCall) sendRenewalsToEtcd(ctx context.Context, renewals []*renewal) {
-	batch := &renewalBatchStream{ServerStream: c.stream, ctx: ctx, service: c.service, unsent: renewals, unanswered: renewals}
-	err := c.Etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, batch)
-	for _, r := range batch.unanswered {
-		r.finishAttempt(nil, cmp.Or(err, io.ErrUnexpectedEOF))
+// sendRenewalsToEtcd needs no checkEtcdResponse, because every lease starts again at the cutover.
+func (c *renewalCall) sendRenewalsToEtcd(ctx context.Context, unanswered []*renewal) {
+	var leaseIDs []int64
+	for _, r := range unanswered {
+		leaseIDs = append(leaseIDs, r.request.ID)
 	}
-}
-
-// renewalBatchStream presents a batch as the stream of a client that half-closes after its last request.
-type renewalBatchStream struct {
-	grpc.ServerStream
-	ctx                context.Context
-	service            *service
-	unsent, unanswered []*renewal
-}
-
-func (s *renewalBatchStream) Context() context.Context { return s.ctx }
-
-func (s *renewalBatchStream) RecvMsg(message any) error {
-	if len(s.unsent) == 0 {
-		return io.EOF
+	err := c.Etcd.RenewLeases(ctx, leaseIDs, func(response *pb.LeaseKeepAliveResponse) error {
+		err := c.checkEtcdCluster(response.Header)
+		if err == nil {
+			unanswered[0].finishAttempt(response, nil)
+			unanswered = unanswered[1:]
+		}
+		return err
+	})
+	for _, r := range unanswered {
+		r.finishAttempt(nil, err)
 	}
-	message.(*pb.LeaseKeepAliveRequest).ID, s.unsent = s.unsent[0].request.ID, s.unsent[1:]
-	return nil
-}
-
-func (s *renewalBatchStream) SendMsg(message any) error {
-	encoded, response := message.(mem.BufferSlice), &pb.LeaseKeepAliveResponse{}
-	defer encoded.Free()
-	err := cmp.Or(
-		s.service.checkEtcdResponse(s.Context(), pb.Lease_LeaseKeepAlive_FullMethodName, nil, encoded), proto.Unmarshal(encoded.Materialize(), response))
-	if err == nil {
-		s.unanswered[0].finishAttempt(response, nil)
-		s.unanswered = s.unanswered[1:]
-	}
-	return err
 }

@@ -46,10 +46,8 @@ func (s *service) forwardToEtcdInOrder(ctx context.Context, method string, reque
 // rely on the fence, which others can remove. request is nil for a stream. Each error leaves a write's outcome unknown.
 func (s *service) checkEtcdResponse(ctx context.Context, method string, request any, response mem.BufferSlice) error {
 	header, store := decodeResponseHeader(method, response), s.Backend.GetStore()
-	expectedClusterID := store.GetMigration().ClusterID
-	if header.ClusterId != 0 && header.ClusterId != expectedClusterID {
-		return grpcstatus.Errorf(codes.Unavailable,
-			`revstore: an address of --from belongs to cluster %x, expected %x; run "revctl migrate follow" without it`, header.ClusterId, expectedClusterID)
+	if err := s.checkEtcdCluster(header); err != nil {
+		return err
 	}
 	lease := decodeLeaseChange(request, response)
 	isCopied := func(state *migrationpb.State) bool {
@@ -60,8 +58,7 @@ func (s *service) checkEtcdResponse(ctx context.Context, method string, request 
 			(lease == nil || store.GetLease(&pb.LeaseTimeToLiveRequest{ID: lease.Id}).GrantedTTL == lease.TtlSeconds)
 	}
 	isApproved := lease == nil && header.Revision <= s.etcdRevisions.approved.GetRevision()
-	// A renewal reveals nothing: every lease starts again at the cutover.
-	if method == pb.Lease_LeaseKeepAlive_FullMethodName || isApproved || isCopied(store.GetMigrationState()) {
+	if isApproved || isCopied(store.GetMigrationState()) {
 		return nil
 	}
 	observedRevision := max(
@@ -85,6 +82,15 @@ func (s *service) checkEtcdResponse(ctx context.Context, method string, request 
 		}
 	}
 	return rpctypes.ErrGRPCTimeout
+}
+
+func (s *service) checkEtcdCluster(header *pb.ResponseHeader) error {
+	clusterID, expectedID := header.GetClusterId(), s.Backend.GetStore().GetMigration().ClusterID
+	if clusterID == 0 || clusterID == expectedID {
+		return nil
+	}
+	return grpcstatus.Errorf(codes.Unavailable, "revstore: an address of --from belongs to cluster %x, expected %x; "+
+		`run "revctl migrate follow" without it`, clusterID, expectedID)
 }
 
 // decodeResponseHeader returns an empty header if response has none. etcd encodes the header first, as field 1.

@@ -27,6 +27,10 @@ type fakeEtcd struct {
 	revisions chan int64
 }
 
+func (fakeEtcd) RenewLeases(context.Context, []int64, func(*pb.LeaseKeepAliveResponse) error) error {
+	return errors.ErrUnsupported
+}
+
 func (fakeEtcd) ProbeEndpoints(context.Context, []byte, uint64) error { return nil }
 
 func (e fakeEtcd) ForwardUnary(ctx context.Context, _ string, _ any, _ bool, _ int) (mem.BufferSlice, error) {

@@ -180,15 +180,17 @@ func (e *Etcd) ProbeEndpoints(ctx context.Context, endpoints []byte, expectedClu
 	return err
 }
 
-// ForwardStream is like Forwarder.ForwardStream, but answers lease renewals only after the half-close of client.
-func (e *Etcd) ForwardStream(method string, client grpc.ServerStream) error {
+// prepareRawCalls is newOutgoingContext for the calls of e.relay.
+func (e *Etcd) prepareRawCalls(ctx context.Context) (context.Context, error) {
 	e.relayOnce.Do(func() { e.relay = newWatchRelay(etcdWatchWindowBytes, e.dialEndpoint) })
-	ctx, err := e.newOutgoingContext(client.Context())
+	return e.newOutgoingContext(ctx)
+}
+
+// ForwardStream is like Forwarder.ForwardStream.
+func (e *Etcd) ForwardStream(method string, client grpc.ServerStream) error {
+	ctx, err := e.prepareRawCalls(client.Context())
 	if err != nil {
 		return err
-	}
-	if method == pb.Lease_LeaseKeepAlive_FullMethodName {
-		return e.forwardRenewals(ctx, client)
 	}
 	if isWatchMethod(method) {
 		return e.relay.relayWatch(ctx, e.shuffleEndpoints(), method, client)

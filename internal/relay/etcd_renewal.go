@@ -13,7 +13,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 	grpcstatus "google.golang.org/grpc/status"
@@ -45,20 +44,17 @@ const expiryCheckPeriod = 30 * time.Second
 // it steps down, and lacks the leases that its successor has granted.
 var errUnconfirmedLeaseLoss = errors.New("etcd has answered a renewal with TTL 0 without a read barrier")
 
-// forwardRenewals sends the renewals of client in one call, once client has half-closed. No stream is then bound to a
-// member of etcd that can go silent, and a cutover can attribute every long-lived renewal stream of etcd to a direct
-// client.
-func (e *Etcd) forwardRenewals(ctx context.Context, client grpc.ServerStream) error {
-	var leaseIDs []int64
-	var request pb.LeaseKeepAliveRequest
-	for err := client.RecvMsg(&request); !errors.Is(err, io.EOF); err = client.RecvMsg(&request) {
-		if err != nil {
-			return err
-		}
-		leaseIDs = append(leaseIDs, request.ID)
+// RenewLeases passes the responses for leaseIDs to deliver, in order. Its calls are half-closed, so none is bound to a
+// member of etcd that can go silent, and a cutover can attribute every lasting renewal stream to a direct client.
+func (e *Etcd) RenewLeases(
+	ctx context.Context, leaseIDs []int64, deliver func(*pb.LeaseKeepAliveResponse) error,
+) error {
+	ctx, err := e.prepareRawCalls(ctx)
+	if err != nil {
+		return err
 	}
 	for needsBarrier := false; len(leaseIDs) > 0; {
-		responseCount, err := e.forwardRenewalBatch(ctx, leaseIDs, client, needsBarrier)
+		responseCount, err := e.forwardRenewalBatch(ctx, leaseIDs, deliver, needsBarrier)
 		if errors.Is(err, errUnconfirmedLeaseLoss) {
 			needsBarrier = true
 		} else if err != nil {
@@ -69,10 +65,10 @@ func (e *Etcd) forwardRenewals(ctx context.Context, client grpc.ServerStream) er
 	return nil
 }
 
-// forwardRenewalBatch passes the responses of one call to client until it ends or stalls. Without an error, there is at
-// least one.
+// forwardRenewalBatch passes the responses of one call to deliver until it ends or stalls. Without an error, there is
+// at least one.
 func (e *Etcd) forwardRenewalBatch(
-	ctx context.Context, leaseIDs []int64, client grpc.ServerStream, needsBarrier bool,
+	ctx context.Context, leaseIDs []int64, deliver func(*pb.LeaseKeepAliveResponse) error, needsBarrier bool,
 ) (responseCount int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -86,18 +82,18 @@ func (e *Etcd) forwardRenewalBatch(
 		return 0, err
 	}
 	if call.stream == nil {
-		return 1, client.SendMsg(mem.BufferSlice{mem.SliceBuffer(call.response)})
+		return 1, deliver(call.response)
 	}
 	for response := call.response; err == nil && responseCount < len(leaseIDs); responseCount++ {
-		var decoded pb.LeaseKeepAliveResponse
-		if !needsBarrier && proto.Unmarshal(response, &decoded) == nil && decoded.TTL <= 0 {
+		if !needsBarrier && response.TTL <= 0 {
 			return responseCount, errUnconfirmedLeaseLoss
 		}
-		if err := client.SendMsg(mem.BufferSlice{mem.SliceBuffer(response)}); err != nil {
+		if err := deliver(response); err != nil {
 			return 0, err
 		}
 		stallTimer := time.AfterFunc(renewalStallTimeout, cancel)
-		response, err = readRenewalResponse(call.stream)
+		response = &pb.LeaseKeepAliveResponse{}
+		err = readRawResponse(call.stream, response)
 		stallTimer.Stop()
 	}
 	return responseCount, nil
@@ -106,7 +102,7 @@ func (e *Etcd) forwardRenewalBatch(
 // renewalResult is a call after its first response. stream is nil if that is a result of confirmExpiry.
 type renewalResult struct {
 	endpoint url.URL
-	response []byte
+	response *pb.LeaseKeepAliveResponse
 	stream   *http.Response
 }
 
@@ -177,10 +173,9 @@ func (e *Etcd) confirmExpiry(ctx context.Context, endpoints []url.URL, leaseID i
 		}
 		defer stream.Body.Close()
 		var lease pb.LeaseTimeToLiveResponse
-		encoded, err := readRenewalResponse(stream)
-		if err = cmp.Or(err, proto.Unmarshal(encoded, &lease)); err == nil && lease.TTL < 0 {
+		if err = readRawResponse(stream, &lease); err == nil && lease.TTL < 0 {
 			e.expiryTime.Store(new(time.Now()))
-			result.response, err = proto.Marshal(&pb.LeaseKeepAliveResponse{Header: lease.Header, ID: leaseID})
+			result.response = &pb.LeaseKeepAliveResponse{Header: lease.Header, ID: leaseID}
 		}
 		return result, err
 	})
@@ -221,20 +216,20 @@ func (e *Etcd) sendRenewal(ctx context.Context, endpoint url.URL, requests []byt
 		return renewalResult{}, err
 	}
 	context.AfterFunc(ctx, func() { _ = stream.Body.Close() })
-	response, err := readRenewalResponse(stream)
-	return renewalResult{endpoint, response, stream}, err
+	response := &pb.LeaseKeepAliveResponse{}
+	return renewalResult{endpoint, response, stream}, readRawResponse(stream, response)
 }
 
-// readRenewalResponse fails if stream has ended, with any status.
-func readRenewalResponse(stream *http.Response) ([]byte, error) {
+// readRawResponse fails if stream has ended, with any status.
+func readRawResponse(stream *http.Response, message proto.Message) error {
 	sizeBytes, err := grpcserver.ReadRawPrefix(stream.Body)
 	if errors.Is(err, io.EOF) {
-		return nil, cmp.Or(grpcserver.DecodeRawStatus(stream), io.ErrUnexpectedEOF)
+		return cmp.Or(grpcserver.DecodeRawStatus(stream), io.ErrUnexpectedEOF)
 	}
 	if err != nil || sizeBytes > relayPartBytes {
-		return nil, cmp.Or(err, io.ErrShortBuffer)
+		return cmp.Or(err, io.ErrShortBuffer)
 	}
 	response := make([]byte, sizeBytes)
 	_, err = io.ReadFull(stream.Body, response)
-	return response, err
+	return cmp.Or(err, proto.Unmarshal(response, message))
 }

@@ -15,37 +15,27 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/relay"
 )
 
-// renewalBurst is a client's stream that renews the lease ids from 1 to leaseCount, and then closes drained.
+// renewalBurst renews the lease ids from 1 to leaseCount.
 type renewalBurst struct {
-	grpc.ServerStream
-	t                  *testing.T
-	leaseCount, lastID int64
-	drained            chan struct{}
-	renewedCount       int64
-	notFoundIDs        []int64
+	t            *testing.T
+	leaseCount   int64
+	renewedCount int64
+	notFoundIDs  []int64
 }
 
-func (b *renewalBurst) Context() context.Context { return b.t.Context() }
-
-func (b *renewalBurst) RecvMsg(message any) error {
-	if b.lastID == b.leaseCount {
-		close(b.drained)
-		return io.EOF
+func (b *renewalBurst) renewLeases(etcd *relay.Etcd) error {
+	var leaseIDs []int64
+	for index := range b.leaseCount {
+		leaseIDs = append(leaseIDs, index+1)
 	}
-	b.lastID++
-	message.(*pb.LeaseKeepAliveRequest).ID = b.lastID
-	return nil
+	return etcd.RenewLeases(b.t.Context(), leaseIDs, b.recordResponse)
 }
 
-func (b *renewalBurst) SendMsg(message any) error {
-	var response pb.LeaseKeepAliveResponse
-	require.NoError(b.t, proto.Unmarshal(message.(mem.BufferSlice).Materialize(), &response))
+func (b *renewalBurst) recordResponse(response *pb.LeaseKeepAliveResponse) error {
 	b.renewedCount++
 	if response.TTL <= 0 {
 		b.notFoundIDs = append(b.notFoundIDs, response.ID)
@@ -54,17 +44,15 @@ func (b *renewalBurst) SendMsg(message any) error {
 	return nil
 }
 
-// stallingLeaseServer waits for started, and answers at most maxResponseCount renewals of each call.
+// stallingLeaseServer answers at most maxResponseCount renewals of each call.
 type stallingLeaseServer struct {
 	pb.UnimplementedLeaseServer
-	started          <-chan struct{}
 	maxResponseCount int
 	callCount        atomic.Int64
 }
 
 func (s *stallingLeaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	s.callCount.Add(1)
-	<-s.started
 	for range s.maxResponseCount {
 		request, err := stream.Recv()
 		if err == nil {
@@ -84,9 +72,9 @@ func TestQueuedRenewalsShareCallsToEtcd(t *testing.T) {
 	const leaseCount = 1000
 	for name, maxResponseCount := range map[string]int{"Responsive": 2 * leaseCount, "StallsInBatch": leaseCount / 3} {
 		t.Run(name, func(t *testing.T) {
-			client := &renewalBurst{t: t, leaseCount: leaseCount, drained: make(chan struct{})}
+			client := &renewalBurst{t: t, leaseCount: leaseCount}
 			leases, server := &stallingLeaseServer{
-				started: client.drained, maxResponseCount: maxResponseCount,
+				maxResponseCount: maxResponseCount,
 			}, grpc.NewServer()
 			pb.RegisterLeaseServer(server, leases)
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -100,7 +88,7 @@ func TestQueuedRenewalsShareCallsToEtcd(t *testing.T) {
 					)
 				}, GetTLSConfig: func() *tls.Config { return nil },
 			}
-			require.NoError(t, etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, client))
+			require.NoError(t, client.renewLeases(etcd))
 			require.EqualValues(t, leaseCount, client.renewedCount)
 			require.Less(t, leases.callCount.Load(), int64(leaseCount/10))
 		})
@@ -109,7 +97,7 @@ func TestQueuedRenewalsShareCallsToEtcd(t *testing.T) {
 
 func TestRenewalOutlastsElectionOfEtcd(t *testing.T) {
 	for refusalCount, expectedErr := range map[int64]error{1: nil, math.MaxInt64: rpctypes.ErrGRPCNoLeader} {
-		client := &renewalBurst{t: t, leaseCount: 1, drained: make(chan struct{})}
+		client := &renewalBurst{t: t, leaseCount: 1}
 		var callCount atomic.Int64
 		server := grpc.NewServer(grpc.StreamInterceptor(func(
 			server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler,
@@ -119,7 +107,7 @@ func TestRenewalOutlastsElectionOfEtcd(t *testing.T) {
 			}
 			return handler(server, stream)
 		}))
-		pb.RegisterLeaseServer(server, &stallingLeaseServer{started: client.drained, maxResponseCount: 2})
+		pb.RegisterLeaseServer(server, &stallingLeaseServer{maxResponseCount: 2})
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		go func() { _ = server.Serve(listener) }()
@@ -131,7 +119,7 @@ func TestRenewalOutlastsElectionOfEtcd(t *testing.T) {
 				)
 			}, GetTLSConfig: func() *tls.Config { return nil },
 		}
-		require.ErrorIs(t, etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, client), expectedErr)
+		require.ErrorIs(t, client.renewLeases(etcd), expectedErr)
 	}
 }
 
@@ -190,17 +178,17 @@ func TestFurtherExpiredLeasesOfFencedEtcdNeedNoTimeout(t *testing.T) {
 	// A loaded machine can make a query of the remaining time exceed its timeout.
 	require.Eventually(t, func() bool {
 		client, blockedCount := &renewalBurst{
-			t: t, leaseCount: 1, drained: make(chan struct{}),
+			t: t, leaseCount: 1,
 		}, leader.blockedCount.Load()
-		return etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, client) == nil &&
+		return client.renewLeases(etcd) == nil &&
 			len(client.notFoundIDs) == 1 && leader.blockedCount.Load() == blockedCount
 	}, time.Minute, time.Millisecond)
 }
 
 func TestLeaseOfFencedEtcdIsReportedMissingOnlyAfterItsRevocation(t *testing.T) {
-	client := &renewalBurst{t: t, leaseCount: 1, drained: make(chan struct{})}
+	client := &renewalBurst{t: t, leaseCount: 1}
 	etcd := startDeposedLeader(t, &deposedLeader{newLeaseID: -1, expiredLeaseID: 1, isFenced: true})
-	if etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, client) == nil {
+	if client.renewLeases(etcd) == nil {
 		require.Len(t, client.notFoundIDs, 1)
 		t.Skip("expected failure: an overdue lease is reported as missing although the cutover will copy it")
 	}
@@ -224,8 +212,8 @@ func startDeposedLeader(t *testing.T, leader *deposedLeader) *relay.Etcd {
 }
 
 func requireOnlyExpiredLeaseIsMissing(t *testing.T, leader *deposedLeader) {
-	client, etcd := &renewalBurst{t: t, leaseCount: 4, drained: make(chan struct{})}, startDeposedLeader(t, leader)
-	require.NoError(t, etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, client))
+	client, etcd := &renewalBurst{t: t, leaseCount: 4}, startDeposedLeader(t, leader)
+	require.NoError(t, client.renewLeases(etcd))
 	require.Equal(t, client.leaseCount, client.renewedCount)
 	require.Equal(t, []int64{leader.expiredLeaseID}, client.notFoundIDs)
 }

@@ -207,17 +207,12 @@ func (s *Session) waitForFirstBarrier() error {
 // canServe reports whether the server has a leader and is not stalled. s may be nil.
 func (s *Session) canServe() bool { return s.hasLeader() && !s.liveness.isStalled.Load() }
 
-// isDisconnected reports that the newest session has no leader, or has been silent for half of silenceTimeout.
-func (l *FailoverClient) isDisconnected() bool {
-	session := l.current.Load().session
-	return !session.hasLeader() || time.Duration(readMonotonicNanos()-session.liveness.receiveTime.Load()) >= silenceTimeout/2
-}
-
-// reachesLeader also requires a confirmed read barrier, which a server that only hears its leader cannot give.
-// A proxy with a backlog is exempt: its barriers wait for that backlog, and its renewals do not.
+// reachesLeader requires a recent byte, and a confirmed read barrier, which a server that only hears its leader cannot
+// give. A proxy with a backlog is exempt: its barriers wait for that backlog, and its forwarded reads do not.
 func (l *FailoverClient) reachesLeader() bool {
 	session := l.current.Load().session
-	if !session.hasLeader() || l.isDisconnected() {
+	if !session.hasLeader() ||
+		time.Duration(readMonotonicNanos()-session.liveness.receiveTime.Load()) >= silenceTimeout/2 {
 		return false
 	}
 	if session.isProxy() && session.isIntermediate.Load() {
