@@ -33,6 +33,8 @@ Lost leases in 456 seeds, about 7,000 leases of each TTL. None of 10 s was lost.
 | **After 250 ms or four round trips** | 239 | 13 | 1 |
 | Shared streams, on 456 seeds that no choice had seen | 302 | 40 | 0 |
 | The chosen design, on those | 260 | 26 | 2 |
+| Shared streams, on those, with the leader as the victim of half of the faults | 299 | 40 | 0 |
+| The final code, likewise | 286 | 34 | 3 |
 
 The gain is largest for a proxy that cannot send (22 to 36 losses against none), which the echo detected only after 2 s. The cost is on a proxy's link
 whose delay keeps rising, where the leases of 5 s were lost, or that stalls for a second: the probe is overdue although the answer is on its way, and the redirect costs the client 500 ms and that answer.
@@ -78,3 +80,9 @@ still linearizable from the start, because its revision follows its keys.
 
 `api` has one router for proxies and one for members, and `node` selects one by the backend that it passes. A third one for migrations
 would have to be exchanged when a log entry is applied, so the member's router tests the phase.
+
+## Size
+
+The review expected to save 700 lines, and that guess was wrong. The shared streams, the echo, the forwarded heartbeats and three read orders
+are gone, but routes, batches and the probe take as many lines, and the two new packages need exported names and imports. The gain is that each
+rule exists once.
