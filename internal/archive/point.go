@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -152,24 +153,14 @@ func (p *Point) AppendChanges(ctx context.Context, engine storage.Engine, descri
 		return err
 	}
 	engine.SetClusterVersion(state.ClusterVersion)
-	readFile := func(ctx context.Context, index int) (changeFile, error) {
-		return p.archive.readChanges(ctx, p.changes[index])
-	}
-	replay, doneCount := newReplayer(engine), 0
-	for file, err := range loadInOrder(ctx, len(p.changes), fileConcurrency, readFile) {
-		if err == nil {
-			err = p.archive.wrapError(p.changes[doneCount].Key, replay.appendEvents(file.events))
-		}
-		if err != nil {
-			return err
-		}
-		description.StoreState = file.state
-		doneCount++
-		p.archive.reportProgress("Applied files of changes", doneCount, len(p.changes))
+	replay := startReplayer(engine)
+	description.StoreState, err = p.replayChanges(ctx, replay)
+	if err := cmp.Or(replay.stopReplayer(), err); err != nil {
+		return err
 	}
 	state, err = mvcc.DescribeState(description.StoreState)
 	if err != nil {
-		return p.archive.wrapError(p.changes[doneCount-1].Key, err)
+		return p.archive.wrapError(p.changes[len(p.changes)-1].Key, err)
 	}
 	if state.PurgeRevision != 0 {
 		engine.SetBaseRevision(state.PurgeRevision, true)
@@ -181,6 +172,26 @@ func (p *Point) AppendChanges(ctx context.Context, engine storage.Engine, descri
 	description.CreateTime, description.VoterCount = p.Time, p.VoterCount
 	description.Checksum, _ = hex.DecodeString(p.Newest.Checksum) // It was computed, not read.
 	return engine.Publish()
+}
+
+// replayChanges returns the state of the point.
+func (p *Point) replayChanges(ctx context.Context, replay *replayer) (state []byte, _ error) {
+	readFile := func(ctx context.Context, index int) (changeFile, error) {
+		return p.archive.readChanges(ctx, p.changes[index])
+	}
+	doneCount := 0
+	for file, err := range loadInOrder(ctx, len(p.changes), fileConcurrency, readFile) {
+		if err == nil {
+			err = replay.addEvents(fmt.Sprint(p.archive.Store, "/", p.changes[doneCount].Key), file.events)
+		}
+		if err != nil {
+			return nil, err
+		}
+		state = file.state
+		doneCount++
+		p.archive.reportProgress("Applied files of changes", doneCount, len(p.changes))
+	}
+	return state, replay.appendPending(0)
 }
 
 // copyNewestAccess keeps an earlier point from reviving a user, a password or a permission.

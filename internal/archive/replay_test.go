@@ -33,8 +33,10 @@ func TestEventThatDoesNotContinueTheStoreIsRefused(t *testing.T) {
 		"skipped version":        newPut(3, "key", 3, nil),
 		"deletion of absent key": newPut(3, "other", 0, nil),
 	} {
-		err := newReplayer(memory.New()).appendEvents([]changepage.Event{newPut(2, "key", 1, nil), next})
-		require.ErrorIs(t, err, ErrDamaged, name)
+		replay := startReplayer(memory.New())
+		require.NoError(t, replay.addEvents("file", []changepage.Event{newPut(2, "key", 1, nil), next}))
+		require.ErrorIs(t, replay.appendPending(0), ErrDamaged, name)
+		require.NoError(t, replay.stopReplayer())
 	}
 }
 
@@ -67,13 +69,14 @@ func BenchmarkReplay(b *testing.B) {
 		copy(next.Payload[bytes.Index(next.Payload, placeholder):], fmt.Sprintf("%020d%020d", random.Uint64(), random.Uint64()))
 		return next
 	}
-	replay := newReplayer(engine)
+	replay := startReplayer(engine)
+	defer func() { require.NoError(b, replay.stopReplayer()) }()
 	for index := 0; index < keyCount; {
 		var file []changepage.Event
 		for ; index < keyCount && len(file) < eventsPerFile; index++ {
 			file = append(file, buildEvent(index))
 		}
-		require.NoError(b, replay.appendEvents(file))
+		require.NoError(b, replay.addEvents("", file))
 	}
 	events := make([]changepage.Event, b.N)
 	for index := range events {
@@ -86,7 +89,8 @@ func BenchmarkReplay(b *testing.B) {
 	b.ResetTimer()
 	pprof.Do(b.Context(), pprof.Labels("phase", "replay"), func(context.Context) {
 		for file := range slices.Chunk(events, eventsPerFile) {
-			require.NoError(b, replay.appendEvents(file))
+			require.NoError(b, replay.addEvents("", file))
 		}
+		require.NoError(b, replay.appendPending(0))
 	})
 }

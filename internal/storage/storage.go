@@ -127,6 +127,8 @@ type PrefetchQuery struct {
 	// OmitValues is optional. If the engine still has the Event.ValueHash of the current version of Keys[index], it may
 	// call it before PredictPut. True means that the current value is not needed, and that the next event may omit its values.
 	OmitValues func(index int, modRevision kv.Revision, valueHash uint64) bool
+	// OmitsUnhashed lets the engine also call OmitValues for a version whose hash it lacks, with zero.
+	OmitsUnhashed bool
 }
 
 // KeyPreparer is implemented by the views of an engine that gains from Writer.Prefetch.

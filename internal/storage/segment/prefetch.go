@@ -203,8 +203,9 @@ func (r *reader) loadEntry(table *prefetchTable, position int, address record.Ad
 func (t *prefetchTable) canOmitValue(position int) bool {
 	entry := &t.entries[position]
 	head := entry.cursor.GetHead()
-	return t.query.OmitValues != nil && head.ValueHash != 0 && head.Address == entry.newest.Address &&
-		computeDeltaDepth(&entry.newest, t.baseRevision) > 0 && t.query.OmitValues(position, entry.newest.Revision, head.ValueHash)
+	return t.query.OmitValues != nil && (head.ValueHash != 0 || t.query.OmitsUnhashed) &&
+		head.Address == entry.newest.Address && computeDeltaDepth(&entry.newest, t.baseRevision) > 0 &&
+		t.query.OmitValues(position, entry.newest.Revision, head.ValueHash)
 }
 
 func (r *reader) predictPut(table *prefetchTable, position int, encoder *valueEncoder) {
