@@ -117,43 +117,29 @@ func (a *archiver) uploadChanges(ctx context.Context, point *archivepb.Point, ar
 	if point.Revision < archivedRevision {
 		return nil, fmt.Errorf("%w: the cluster is at revision %d, below %d", errGap, point.Revision, archivedRevision)
 	}
-	var request *archivepb.ReadChangesRequest
-	if point.Revision > archivedRevision {
-		request = &archivepb.ReadChangesRequest{MinRevision: archivedRevision + 1, MaxRevision: point.Revision}
-	}
 	uploads, ctx := newFileUploads(ctx)
-	for sequence := a.getNextSequence(); ; {
-		message := &archivepb.ChangeFile{}
-		for sizeBytes := 0; request != nil && sizeBytes < changeFileBytes; {
-			response, err := a.readPage(ctx, request, point.ClusterId)
-			if err != nil {
-				return uploads.waitForFiles(err)
-			}
-			message.Pages, request = append(message.Pages, response.Page), response.Next
-			sizeBytes += len(response.Page)
-			a.indexer.addPage(response.Page)
-		}
-		if request == nil {
-			message.State = point.State
-		}
+	sequence := a.getNextSequence()
+	startUpload := func(message *archivepb.ChangeFile) {
 		uploads.startUpload(func() (File, error) {
 			encoded, _ := proto.Marshal(message) // No field can fail.
 			return a.uploadFile(ctx, sequence, encoder.EncodeAll(encoded, nil))
 		})
-		if request == nil {
-			return uploads.waitForFiles(nil)
+	}
+	message, sizeBytes := &archivepb.ChangeFile{}, 0
+	for page, err := range a.readPages(ctx, point.ClusterId, archivedRevision+1, point.Revision) {
+		if err != nil {
+			return uploads.waitForFiles(err)
 		}
+		if sizeBytes > 0 && sizeBytes+len(page) > changeFileBytes {
+			startUpload(message)
+			message, sizeBytes = &archivepb.ChangeFile{}, 0
+		}
+		message.Pages, sizeBytes = append(message.Pages, page), sizeBytes+len(page)
+		a.indexer.addPage(page)
 	}
-}
-
-func (a *archiver) readPage(
-	ctx context.Context, request *archivepb.ReadChangesRequest, clusterID uint64,
-) (*archivepb.ReadChangesResponse, error) {
-	response, err := callHedged(ctx, a.CallTimeout, a.Client.ReadChanges, request)
-	if err == nil && response.ClusterId != clusterID {
-		return nil, newTwoClustersError(clusterID, response.ClusterId)
-	}
-	return response, err
+	message.State = point.State
+	startUpload(message)
+	return uploads.waitForFiles(nil)
 }
 
 func newTwoClustersError(firstID, secondID uint64) error {
