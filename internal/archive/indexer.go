@@ -90,7 +90,7 @@ func (x *indexer) startTable(buffer *pageBuffer, sequence int64) {
 	*buffer = pageBuffer{tables: append(buffer.tables, pending)}
 	x.builders.Go(func() error {
 		defer close(pending.done)
-		events, err := decodePages(pages)
+		events, err := decodePages(pages...)
 		if pending.err = err; err != nil {
 			return nil
 		}
@@ -106,7 +106,12 @@ func (x *indexer) startTable(buffer *pageBuffer, sequence int64) {
 	})
 }
 
-func decodePages(pages [][]byte) (events []changepage.Event, err error) {
+func decodePages(pages ...[]byte) (_ []changepage.Event, err error) {
+	count := 0
+	for _, page := range pages {
+		count += changepage.CountEvents(page)
+	}
+	events := make([]changepage.Event, 0, count)
 	for _, page := range pages {
 		if events, err = changepage.DecodePage(events, page); err != nil {
 			return nil, err

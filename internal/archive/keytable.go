@@ -93,7 +93,8 @@ func (s *keyScan) finishTable(ctx context.Context) error {
 	table, err := s.uploadTable(ctx, s.upload.base.FirstSequence, s.writer)
 	s.upload.base.Keys, s.writer = append(s.upload.base.Keys, table), nil
 	if err == nil {
-		s.reportBaseProgress("keys", sumSizes(listTableFiles(s.upload.base.Keys)))
+		sizeBytes := sumSizes(listTableFiles(s.upload.base.Keys))
+		s.progressLog.Do(func() { s.Logger.Info("uploading the keys of a base", "bytes", sizeBytes) })
 		s.writer = &tableWriter{recipients: s.Recipients}
 	}
 	return err

@@ -15,8 +15,12 @@ const (
 
 // readPages yields the pages of the events from minRevision to maxRevision, in order. After a full page, it reads the
 // next revisions concurrently, in ranges that should each fit a page.
-func (a *archiver) readPages(ctx context.Context, clusterID uint64, minRevision, maxRevision int64) iter.Seq2[[]byte, error] {
-	readPage := func(ctx context.Context, request *archivepb.ReadChangesRequest) (*archivepb.ReadChangesResponse, error) {
+func (a *archiver) readPages(
+	ctx context.Context, clusterID uint64, minRevision, maxRevision int64,
+) iter.Seq2[[]byte, error] {
+	readPage := func(
+		ctx context.Context, request *archivepb.ReadChangesRequest,
+	) (*archivepb.ReadChangesResponse, error) {
 		response, err := callHedged(ctx, a.CallTimeout, a.Client.ReadChanges, request)
 		if err == nil && response.ClusterId != clusterID {
 			return nil, newTwoClustersError(clusterID, response.ClusterId)
@@ -25,7 +29,8 @@ func (a *archiver) readPages(ctx context.Context, clusterID uint64, minRevision,
 	}
 	return func(yield func([]byte, error) bool) {
 		for minRevision <= maxRevision {
-			first, err := readPage(ctx, &archivepb.ReadChangesRequest{MinRevision: minRevision, MaxRevision: maxRevision})
+			first, err := readPage(ctx,
+				&archivepb.ReadChangesRequest{MinRevision: minRevision, MaxRevision: maxRevision})
 			if !yield(first.GetPage(), err) || err != nil || first.Next == nil {
 				return
 			}
@@ -50,7 +55,8 @@ func (a *archiver) readPages(ctx context.Context, clusterID uint64, minRevision,
 
 // splitRequest returns the first rangesPerEstimate parts of request, with revisionCount revisions each.
 func splitRequest(request *archivepb.ReadChangesRequest, revisionCount int64) (parts []*archivepb.ReadChangesRequest) {
-	for next := request.MinRevision; next <= request.MaxRevision && len(parts) < rangesPerEstimate; next += revisionCount {
+	for next := request.MinRevision; next <= request.MaxRevision &&
+		len(parts) < rangesPerEstimate; next += revisionCount {
 		parts = append(parts, &archivepb.ReadChangesRequest{
 			MinRevision: next, MaxRevision: min(next+revisionCount-1, request.MaxRevision),
 		})

@@ -227,7 +227,7 @@ func (a Archive) readChanges(ctx context.Context, file File) (decoded changeFile
 		err = proto.Unmarshal(content, &message)
 	}
 	if decoded.state, decoded.sizeBytes = message.State, len(content); err == nil {
-		decoded.events, err = decodePages(message.Pages)
+		decoded.events, err = decodePages(message.Pages...)
 	}
 	return decoded, a.wrapError(file.Key, err)
 }

@@ -54,7 +54,8 @@ func (h *History) readEvents(ctx context.Context, source runBlock) (blockEvents,
 		if err != nil {
 			return decoded, 0, err
 		}
-		decoded.events, err = changepage.DecodePage(nil, page)
+		decoded.events, err = decodePages(page)
+		decoded.sorted = make([]*changepage.Event, 0, len(decoded.events))
 		for index := range decoded.events {
 			decoded.sorted = append(decoded.sorted, &decoded.events[index])
 		}

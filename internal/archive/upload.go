@@ -37,9 +37,11 @@ const (
 
 // The encoders are shared. NewWriter fails only for invalid options.
 var (
-	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(partConcurrency))
+	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(partConcurrency),
+		zstd.WithWindowSize(changeFileBytes/2))
 	// The key scan of a base is one more writer of tables.
-	tableEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(tableConcurrency+1))
+	tableEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(tableConcurrency+1),
+		zstd.WithWindowSize(2*blockBytes))
 )
 
 func encryptContent(output io.Writer, recipients encryption.Recipients, content []byte) error {
@@ -156,11 +158,6 @@ type baseUpload struct {
 	err       error
 }
 
-// reportBaseProgress logs that sizeBytes of a part of a base have been copied.
-func (a *archiver) reportBaseProgress(part string, sizeBytes int64) {
-	a.progressLog.Do(func() { a.Logger.Info("uploading a base", "part", part, "bytes", sizeBytes) })
-}
-
 func (a *archiver) startUpload(ctx context.Context) {
 	a.indexer.finishSpan() // The points from here on outlive the earlier ones.
 	ctx, cancel := context.WithCancel(ctx)
@@ -235,10 +232,7 @@ func (a *archiver) discardUpload(ctx context.Context) {
 // uploadBackup sets upload.base.Parts also after an error.
 func (a *archiver) uploadBackup(ctx context.Context, upload *baseUpload) error {
 	uploads, ctx := newFileUploads(ctx)
-	var sizeBytes int64
 	writer := &partWriter{uploadPart: func(content []byte) {
-		sizeBytes += int64(len(content))
-		a.reportBaseProgress("backup", sizeBytes)
 		uploads.startUpload(func() (File, error) { return a.uploadFile(ctx, upload.base.FirstSequence, content) })
 	}}
 	content, abortTransfer := a.StartBackup(ctx)

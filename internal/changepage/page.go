@@ -82,6 +82,14 @@ func (w *Writer) appendInteger(number protowire.Number, value int64) {
 	}
 }
 
+// CountEvents returns the number of events in page, if that is valid.
+func CountEvents(page []byte) (count int) {
+	for messages := (protofield.Reader{Remaining: page}); messages.ReadField(); {
+		count++
+	}
+	return count
+}
+
 // DecodePage appends the events of page to events. They refer to the bytes of page.
 func DecodePage(events []Event, page []byte) ([]Event, error) {
 	var previous kv.RevisionHeader

@@ -282,6 +282,9 @@ func BenchmarkArchive(b *testing.B) {
 			MinRevision: 1, KeyContains: strings.TrimPrefix(namespacePrefix, "/registry/pods"), WithValues: true,
 			WithPrevious: true,
 		})},
+		{"AllKeysOfAnHour", countVersions(client.SelectPrefix("/registry/"), client.ListOptions{
+			MinRevision: lastRevision - int64(3600**eventsPerPoint),
+		})},
 		{"AllChangesOf10Seconds", countVersions(client.SelectPrefix("/registry/"), client.ListOptions{
 			MinRevision: lastRevision - int64(10**eventsPerPoint), WithValues: true, WithPrevious: true,
 		})},

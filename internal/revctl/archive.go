@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"time"
@@ -30,6 +31,8 @@ const (
 	locationHelp = "URL is a directory or s3://BUCKET/PREFIX. For S3, set AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY\n" +
 		"and, unless it is Amazon's, AWS_ENDPOINT_URL."
 	minArchiveInterval = 10 * time.Millisecond
+	// archiverMemoryBytes exceeds the archiver's buffers. It keeps their garbage from doubling its memory.
+	archiverMemoryBytes = 384 << 20
 )
 
 func (a *app) newArchiveCommand() *cobra.Command {
@@ -146,6 +149,7 @@ func (a *app) newArchiverConfig(options archiveRunFlags) (config archive.Config,
 }
 
 func (a *app) runArchiver(ctx context.Context, config archive.Config, metricsAddress string) error {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), archiverMemoryBytes)))
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if metricsAddress != "" {
