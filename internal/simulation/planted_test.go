@@ -1,17 +1,16 @@
 package simulation
 
 import (
-	"encoding/json"
 	"flag"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/plantedbug"
 )
 
 var plantsBugs = flag.Bool("planted-bugs", false, "rebuild the simulation with each planted bug, and require that it is caught")
@@ -338,25 +337,11 @@ func requireCaught(t *testing.T, bug plantedBug, testName string) {
 }
 
 func writeOverlay(t *testing.T, edits []edit) (overlayPath string) {
-	directory, replacements := t.TempDir(), map[string]string{}
+	var converted []plantedbug.Edit
 	for _, change := range edits {
-		path, err := filepath.Abs(filepath.Join("..", change.path))
-		require.NoError(t, err)
-		sourcePath := path
-		if replacements[path] != "" {
-			sourcePath = replacements[path]
-		}
-		source, err := os.ReadFile(sourcePath)
-		require.NoError(t, err)
-		position := strings.Index(string(source), change.original)
-		require.True(t, position >= 0 && position == strings.LastIndex(string(source), change.original),
-			"%s must contain %q exactly once", change.path, change.original)
-		replacements[path] = filepath.Join(directory, strings.ReplaceAll(change.path, "/", "_"))
-		require.NoError(t, os.WriteFile(replacements[path], []byte(strings.Replace(string(source), change.original, change.replacement, 1)), 0o600))
+		converted = append(converted, plantedbug.Edit{
+			Path: filepath.Join("..", change.path), Original: change.original, Replacement: change.replacement,
+		})
 	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
-	require.NoError(t, err)
-	overlayPath = filepath.Join(directory, "overlay.json")
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	return overlayPath
+	return plantedbug.WriteOverlay(t, converted...)
 }
