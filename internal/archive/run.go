@@ -16,6 +16,7 @@ const (
 	minSpanBatchCount = 8
 	maxSpanBatchCount = 512
 	blockConcurrency  = 64
+	blocksPerProgress = 1024
 )
 
 // run is a table or, if that is nil, a file of changes. The events of a run follow those of the previous one, but the
@@ -141,7 +142,7 @@ func (p *Period) listRuns(
 				return
 			}
 			if count == maxSpanBatchCount {
-				p.history.reportProgress(totalCount-len(spans), totalCount)
+				p.history.reportProgress("Searched indexes of the archive", totalCount-len(spans), totalCount)
 			}
 		}
 		if base != nil {
@@ -151,10 +152,10 @@ func (p *Period) listRuns(
 	}
 }
 
-func (h *History) reportProgress(doneCount, totalCount int) {
+func (h *History) reportProgress(activity string, doneCount, totalCount int) {
 	h.progressMutex.Lock()
 	defer h.progressMutex.Unlock()
-	h.archive.reportProgress("Searched tables of the archive", doneCount, totalCount)
+	h.archive.reportProgress(activity, doneCount, totalCount)
 }
 
 // readSpans returns one batch of listRuns.
@@ -210,7 +211,10 @@ func (h *History) readRuns(
 				return
 			}
 			runEvents = append(runEvents, findEvents(loaded.sorted, keys))
-			if loadedCount++; loadedCount == endIndexes[runIndex] {
+			if loadedCount++; loadedCount%blocksPerProgress == 0 {
+				h.reportProgress("Read blocks of the archive", loadedCount, len(sources))
+			}
+			if loadedCount == endIndexes[runIndex] {
 				if !yield(runEvents, nil) {
 					return
 				}

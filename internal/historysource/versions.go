@@ -131,11 +131,12 @@ func (p *versionPage) addWindowVersions(ctx context.Context, options []grpc.Call
 	} else if position.Revision <= 0 {
 		position.Revision = kv.Revision(response.GetRevision())
 	}
-	if len(position.LiveToken) > 0 || position.Phase == phaseWindowOnly {
+	if len(position.LiveToken) > 0 || request.MinRevision == 0 {
 		return len(position.LiveToken) > 0, nil
 	}
+	// The window can have passed the start of the archive since the first page.
 	current, err := p.loadLayout(ctx)
-	if err != nil {
+	if err != nil || position.Phase == phaseWindowOnly && current.getJoined() == nil {
 		return false, err
 	}
 	if windowStart := current.getWindowStart(); position.Revision > windowStart {

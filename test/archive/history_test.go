@@ -470,3 +470,40 @@ func TestArchiveIsReadAloneWithoutQuorum(t *testing.T) {
 	require.Contains(t, stdout, "first")
 	require.Contains(t, stderr, "Reading only the archive")
 }
+
+// Each list begins in the window, which then advances while the archive grows.
+func TestListHasEveryRevisionWhileTheWindowAdvances(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
+	f.putValues("/before", "the archive")
+	f.startArchiver()
+	oldestRevision := f.putAndWait("first").Bases[0].Revision
+	joined := f.openSource(f.client)
+	f.startLoad()
+	// The first list begins in a window that is older than the archive.
+	for range 4 {
+		newest := f.waitForStatus(func(status archive.Status) bool {
+			return status.Newest.Revision > f.getOldestRevision()+40
+		}).Newest
+		options := client.ListOptions{MaxRevision: newest.Revision, MinRevision: oldestRevision + 1, PageSize: 5}
+		expectedRevision, isListed := newest.Revision+1, map[string]bool{}
+		purgeOnce := sync.OnceFunc(func() { f.purgeWindow(newest.Revision - 20) })
+		for version, err := range joined.ListVersions(f.ctx, client.SelectPrefix(""), options) {
+			require.NoError(t, err)
+			if purgeOnce(); version.Revision != expectedRevision {
+				expectedRevision--
+				clear(isListed)
+			}
+			require.Equal(t, expectedRevision, version.Revision)
+			require.False(t, isListed[string(version.Key)])
+			isListed[string(version.Key)] = true
+		}
+		require.Equal(t, oldestRevision+1, expectedRevision)
+	}
+}
+
+func (f *fixture) getOldestRevision() int64 {
+	window, err := f.client.GetRetention(f.ctx)
+	require.NoError(f, err)
+	return window.OldestRevision
+}
