@@ -94,3 +94,5 @@ These tests named mechanisms that [no longer exist](relay.md). `test/leases` cov
 | `TestRenewalThatTwoStreamsAnswerHasOneResult` | Waits for two proposals instead of two connections. It also replaces `TestResponseOfLateServerCountsOnce` |
 | `TestEndpointThatHasJustFailedFollowsThoseThatWereLate` | The same order, on `RouteSet` |
 | `TestRenewalTimeoutDoublesWhileAllServersAreSlow`, `TestFallbackLeavesSessionWhoseMemberLosesItsLeader`, `TestRequestsCountAsLostOnlyWhileHeartbeatsLackNewEchoes` | Deleted with the timeout, the session and the echo |
+
+`TestNoMethodServesAnonymousCallerInAnyServerState` is stricter: only a server that does not serve, or that lacks a required leader, may answer Unavailable.

@@ -64,7 +64,14 @@ start. Such a range selects no key, so the simple rule stays and the comparison 
 
 ## Not done
 
-The simulation has no users. Patroni, Kamaji and Cilium themselves were not run.
+The simulation has no users. Kamaji and Cilium themselves were not run.
+
+## Patroni
+
+Debian's Patroni 3.0.2 ran two PostgreSQL servers as a user with the prefix `/service/`. It lists the members before it logs in, which
+revstore and etcd 3.7.4 refuse with the same response, so it never started. We kept etcd's rule, because the list names every peer. With
+`use_proxies: true` it skips that call, and then a bootstrap, a switchover, the kill of a member and a failover worked. In that
+mode `patronictl` fails while the first of its hosts is down.
 
 ## A member without users
 

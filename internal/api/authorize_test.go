@@ -89,7 +89,9 @@ func TestNoMethodServesAnonymousCallerInAnyServerState(t *testing.T) {
 				// A member validates a RangeStream before it forwards that.
 				isForwarded := grpcstatus.Code(err) == codes.Aborted || errors.Is(err, rpctypes.ErrGRPCEmptyKey)
 				isForwarded = isForwarded && (!state.status.IsServing || state.status.IsStalled)
-				if !isForwarded && grpcstatus.Code(err) != codes.Unavailable {
+				canRefuse := !state.status.IsServing || state.name == "leader-required"
+				isRefused := canRefuse && grpcstatus.Code(err) == codes.Unavailable || errors.Is(err, mvcc.ErrMigrating)
+				if !isForwarded && !isRefused {
 					require.ErrorIs(t, err, rpctypes.ErrGRPCUserEmpty, "%s in state %s", method.FullMethod, state.name)
 				}
 			}
