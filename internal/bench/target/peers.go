@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/prometheus/procfs"
-	"github.com/vishvananda/netlink"
 
 	"github.com/voskar-cloud/revstore/internal/linkemu"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
@@ -127,7 +126,8 @@ func (n *PeerNetwork) waitUntilConnected(getLink func() [2]int) {
 // findOwner returns the index of the member that holds the other end of conn, or -1 if it has been closed. It queries
 // one socket, because a parse of /proc/net/tcp on a busy machine outlasts the members' connect timeout.
 func (n *PeerNetwork) findOwner(conn net.Conn) int {
-	socket, err := netlink.SocketGet(conn.RemoteAddr(), conn.LocalAddr())
+	dialer, listener := conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr)
+	inode, err := findSocketInode(dialer.AddrPort(), listener.AddrPort())
 	if err != nil {
 		return -1
 	}
@@ -137,7 +137,7 @@ func (n *PeerNetwork) findOwner(conn net.Conn) int {
 	for _, member := range members {
 		if process, err := procfs.NewProc(member.GetPID()); err == nil {
 			targets, _ := process.FileDescriptorTargets()
-			if slices.Contains(targets, fmt.Sprintf("socket:[%d]", socket.INode)) {
+			if slices.Contains(targets, fmt.Sprintf("socket:[%d]", inode)) {
 				return member.Index
 			}
 		}
