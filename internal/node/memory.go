@@ -26,6 +26,7 @@ func applyMemoryBudget(configured membudget.Budget) (membudget.Budget, error) {
 	if runtime.GOMAXPROCS(0) > maxProcessorCount {
 		runtime.GOMAXPROCS(maxProcessorCount)
 	}
+	adviseHugePages(membudget.Budget(budgetBytes))
 	_, err = memlimit.Set(memlimit.WithProvider(memlimit.Limit(budgetBytes)))
 	return membudget.Budget(budgetBytes), err
 }
