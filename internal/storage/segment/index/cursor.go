@@ -1,11 +1,17 @@
 package index
 
-import "runtime"
+import (
+	"math"
+
+	"github.com/voskar-cloud/revstore/internal/cpucache"
+)
 
 const (
-	cacheLineBytes = 64
-	// offsetBytes is the size of an element of keyList.offsets.
-	offsetBytes = 4
+	// searchGroupSize searches overlap their cache misses.
+	searchGroupSize = 16
+	// firstProbeCount comparisons leave an eighth of a leaf, which is then prefetched up to maxPrefetchedKeyBytes.
+	firstProbeCount       = 3
+	maxPrefetchedKeyBytes = 1 << 10
 )
 
 // Cursor is the result of a search of a Tree or of one of its snapshots. It saves the Tree another search for the same
@@ -16,11 +22,6 @@ type Cursor struct {
 	isFound  bool
 	// keyCount is that of leaf during the search. A leaf that is not replaced can only gain keys.
 	keyCount int
-}
-
-func newCursor(leaf *node, key []byte) Cursor {
-	position, isFound := leaf.keys.searchKey(key)
-	return Cursor{leaf: leaf, position: position, isFound: isFound, keyCount: leaf.keys.getCount()}
 }
 
 func (c *Cursor) isCurrent() bool {
@@ -40,46 +41,80 @@ func (c *Cursor) GetHead() Head {
 // not change.
 //
 // A search takes several dependent cache misses at each of the lowest levels. The keys therefore descend together, and
-// each node is touched before it is searched, so that the misses overlap.
+// each step prefetches for the next, so that the misses overlap.
 func (s Snapshot) FindCursors(keys [][]byte, cursors []Cursor) {
+	for start := 0; start < len(cursors); start += searchGroupSize {
+		end := min(start+searchGroupSize, len(cursors))
+		s.findLeaves(keys[start:end], cursors[start:end])
+		searchLeaves(keys[start:end], cursors[start:end])
+	}
+}
+
+// findLeaves sets only the leaf of each cursor. cursors is not empty.
+func (s Snapshot) findLeaves(keys [][]byte, cursors []Cursor) {
 	for position := range cursors {
 		cursors[position] = Cursor{leaf: s.root}
 	}
 	// All leaves are at the same depth.
-	for len(cursors) > 0 && !cursors[0].leaf.isLeaf() {
+	for depth := 0; !cursors[0].leaf.isLeaf(); depth++ {
+		for position := 0; position < len(cursors) && depth > 0; position++ {
+			parent := cursors[position].leaf
+			cpucache.PrefetchSlice(parent.keys.offsets)
+			cpucache.PrefetchBytes(parent.keys.data, maxPrefetchedKeyBytes)
+			cpucache.PrefetchSlice(parent.children)
+		}
 		for position := range cursors {
 			parent := cursors[position].leaf
 			cursors[position].leaf = parent.children[parent.findChild(keys[position])]
+			cpucache.PrefetchValue(cursors[position].leaf)
 		}
-		touchKeys(cursors)
-	}
-	for position := range cursors {
-		cursors[position] = newCursor(cursors[position].leaf, keys[position])
 	}
 }
 
-// touchKeys loads the key list of each cursor's node into the cache.
-func touchKeys(cursors []Cursor) {
-	var sum int
+// searchLeaves completes at most searchGroupSize results of findLeaves, and prefetches their heads.
+func searchLeaves(keys [][]byte, cursors []Cursor) {
 	for position := range cursors {
-		sum += len(cursors[position].leaf.keys.data)
-	}
-	for position := range cursors {
-		keys := &cursors[position].leaf.keys
-		for index := 0; index < len(keys.offsets); index += cacheLineBytes / offsetBytes {
-			sum += int(keys.offsets[index])
-		}
-		for index := 0; index < len(keys.data); index += cacheLineBytes {
-			sum += int(keys.data[index])
+		leaf := cursors[position].leaf
+		cpucache.PrefetchSlice(leaf.keys.offsets)
+		cpucache.PrefetchBytes(leaf.keys.data, len(keys[position]))
+		if leaf.heads.packed != nil {
+			cpucache.PrefetchValue(leaf.heads.packed)
 		}
 	}
-	runtime.KeepAlive(sum)
+	for position := range cursors {
+		list := &cursors[position].leaf.keys
+		list.prefetchProbes(0, list.getCount(), firstProbeCount)
+	}
+	var searches [searchGroupSize]keySearch
+	for position := range cursors {
+		list, search := &cursors[position].leaf.keys, &searches[position]
+		*search = list.startSearch(keys[position])
+		list.continueSearch(search, firstProbeCount)
+		if search.low < search.high {
+			cpucache.PrefetchBytes(list.data[list.offsets[search.low]:list.offsets[search.high]], maxPrefetchedKeyBytes)
+		}
+	}
+	for position := range cursors {
+		leaf, search := cursors[position].leaf, &searches[position]
+		leaf.keys.continueSearch(search, math.MaxInt)
+		cursors[position] = Cursor{leaf: leaf, position: search.low, isFound: search.isFound, keyCount: leaf.keys.getCount()}
+		if search.isFound {
+			leaf.heads.prefetchHead(search.low)
+		}
+	}
+}
+
+// findCursor is FindCursors for one key, whose misses in a node then overlap.
+func (s Snapshot) findCursor(key []byte) Cursor {
+	var cursors [1]Cursor
+	s.FindCursors([][]byte{key}, cursors[:])
+	return cursors[0]
 }
 
 // RefreshCursor repeats the search for key if its cursor is outdated or zero.
 func (t *Tree) RefreshCursor(cursor *Cursor, key []byte) {
 	if !cursor.isCurrent() {
-		*cursor = newCursor(t.root.findLeaf(key), key)
+		*cursor = t.findCursor(key)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/voskar-cloud/revstore/internal/cpucache"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
@@ -136,6 +137,12 @@ func (l *headList) loadHead(position int) Head {
 		return l.packed.getSlot(index).getHead()
 	}
 	return l.slots[index].loadHead()
+}
+
+func (l *headList) prefetchHead(position int) {
+	if index, isPacked := l.findIndex(position); !isPacked {
+		cpucache.PrefetchValue(&l.slots[index])
+	}
 }
 
 // storeUpdate overwrites the head at position with a live one, unless it is a tombstone.

@@ -2,10 +2,15 @@ package index
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
+	"github.com/voskar-cloud/revstore/internal/cpucache"
 	"github.com/voskar-cloud/revstore/internal/delta"
 )
+
+// probeBytes is the part of a suffix that usually decides a comparison.
+const probeBytes = 16
 
 // keyList is an immutable, sorted list of keys that stores their common prefix once.
 type keyList struct {
@@ -63,30 +68,59 @@ func (l *keyList) expandKeys() [][]byte {
 
 // searchKey returns the position of the first key at or above key, and whether it equals key.
 func (l *keyList) searchKey(key []byte) (position int, isFound bool) {
-	low, high := 0, l.getCount()
-	if high == 0 {
-		return 0, false
+	search := l.startSearch(key)
+	l.continueSearch(&search, math.MaxInt)
+	return search.low, search.isFound
+}
+
+// keySearch is a binary search whose result is in [low, high].
+type keySearch struct {
+	suffix    []byte
+	low, high int
+	isFound   bool
+}
+
+func (l *keyList) startSearch(key []byte) keySearch {
+	count := l.getCount()
+	if count == 0 {
+		return keySearch{}
 	}
 	prefix := l.getPrefix()
 	switch bytes.Compare(key[:min(len(key), len(prefix))], prefix) {
 	case -1:
-		return low, false
+		return keySearch{}
 	case 1:
-		return high, false
+		return keySearch{low: count, high: count}
+	default:
+		return keySearch{suffix: key[len(prefix):], high: count}
 	}
-	suffix := key[len(prefix):]
-	for low < high {
+}
+
+// continueSearch makes up to probeCount comparisons.
+func (l *keyList) continueSearch(search *keySearch, probeCount int) {
+	low, high := search.low, search.high
+	for ; low < high && probeCount > 0; probeCount-- {
 		middle := (low + high) / 2
-		switch bytes.Compare(l.getSuffix(middle), suffix) {
+		switch bytes.Compare(l.getSuffix(middle), search.suffix) {
 		case 0:
-			return middle, true
+			low, high, search.isFound = middle, middle, true
 		case -1:
 			low = middle + 1
 		default:
 			high = middle
 		}
 	}
-	return low, false
+	search.low, search.high = low, high
+}
+
+// prefetchProbes prefetches the keys with which the next probeCount comparisons of a search in [low, high] can be.
+func (l *keyList) prefetchProbes(low, high, probeCount int) {
+	for ; low < high && probeCount > 0; probeCount-- {
+		middle := (low + high) / 2
+		cpucache.PrefetchBytes(l.getSuffix(middle), probeBytes)
+		l.prefetchProbes(low, middle, probeCount-1)
+		low = middle + 1
+	}
 }
 
 // insertKey returns a list that also has key, at position.

@@ -239,14 +239,6 @@ func (n *node) findChild(key []byte) int {
 	return position
 }
 
-// findLeaf returns the leaf of the subtree whose key range contains key.
-func (n *node) findLeaf(key []byte) *node {
-	for !n.isLeaf() {
-		n = n.children[n.findChild(key)]
-	}
-	return n
-}
-
 // splitNode returns the two halves of the node and the key that separates them.
 func (n *node) splitNode() (left, right *node, separator []byte) {
 	n.isReplaced = true

@@ -17,7 +17,7 @@ type Snapshot struct {
 
 // GetHead returns the head of key, which can be a tombstone, or the zero value.
 func (s Snapshot) GetHead(key []byte) Head {
-	cursor := newCursor(s.root.findLeaf(key), key)
+	cursor := s.findCursor(key)
 	return cursor.GetHead()
 }
 
