@@ -5,6 +5,14 @@ import (
 	"errors"
 	"math"
 	"math/bits"
+
+	"github.com/voskar-cloud/revstore/internal/cpucache"
+)
+
+const (
+	// fixedCopyBytes is what a short copy reads and writes.
+	fixedCopyBytes     = 64
+	maxPrefetchedBytes = 16 << 10
 )
 
 // ErrInvalid reports a delta that is malformed, or does not match the length of the base or the target.
@@ -33,7 +41,7 @@ func Apply(target, base, delta []byte) error {
 		}
 		end := output + copyBytes
 		if source&1 == 0 {
-			baseCursor += source>>2 ^ -(source >> 1 & 1)
+			baseCursor += decodeDisplacement(source)
 			if baseCursor < 0 || copyBytes > len(base)-baseCursor {
 				return ErrInvalid
 			}
@@ -56,13 +64,38 @@ func Apply(target, base, delta []byte) error {
 	return nil
 }
 
+// PrefetchSources prefetches the parts of base that Apply will copy, which would otherwise wait for a few at a time. It
+// stops after maxPrefetchedBytes, and accepts any delta.
+func PrefetchSources(base, delta []byte) {
+	for input, baseCursor, prefetchedBytes := 0, 0, 0; input < len(delta) && prefetchedBytes < maxPrefetchedBytes; {
+		token := int(delta[input])
+		var literalBytes, copyBytes, source int
+		literalBytes, input = readLength(delta, input+1, token>>4)
+		copyBytes, input = readLength(delta, input+literalBytes, token&maxInlineLength)
+		source, input = readNumber(delta, input)
+		copyBytes, baseCursor = copyBytes+minCopyBytes, baseCursor+literalBytes
+		if source&1 == 0 {
+			baseCursor += decodeDisplacement(source)
+			if uint(baseCursor) < uint(len(base)) {
+				cpucache.PrefetchBytes(base[baseCursor:], min(max(copyBytes, fixedCopyBytes), maxPrefetchedBytes))
+			}
+		}
+		baseCursor, prefetchedBytes = baseCursor+copyBytes, prefetchedBytes+copyBytes
+	}
+}
+
+// decodeDisplacement returns the change of the base cursor that the source of a copy from the base encodes.
+func decodeDisplacement(source int) int { return source>>2 ^ -(source >> 1 & 1) }
+
 // copyForward copies count bytes, and may overwrite later bytes of destination. Most copies are short, and a fixed
 // length avoids the mispredicted branches of a general copy.
 func copyForward(destination, source []byte, count int) {
-	const fixedBytes = 64
-	if count <= fixedBytes && len(destination) >= fixedBytes && len(source) >= fixedBytes {
-		block := [fixedBytes]byte(source)
-		*(*[fixedBytes]byte)(destination) = block
+	if count <= fixedCopyBytes && len(destination) >= fixedCopyBytes && len(source) >= fixedCopyBytes {
+		// An assignment of one large array would pass through the stack, because its operands might overlap.
+		*(*[16]byte)(destination) = [16]byte(source)
+		*(*[16]byte)(destination[16:]) = [16]byte(source[16:])
+		*(*[16]byte)(destination[32:]) = [16]byte(source[32:])
+		*(*[16]byte)(destination[48:]) = [16]byte(source[48:])
 	} else {
 		copy(destination[:count], source)
 	}

@@ -75,7 +75,8 @@ func FuzzRoundTrip(f *testing.F) {
 	f.Fuzz(func(t *testing.T, base, target []byte) { encodeAndVerify(t, new(delta.Encoder), base, target) })
 }
 
-// FuzzApply checks that a delta is refused or defines every byte of the target.
+// FuzzApply checks that a delta is refused or defines every byte of the target, and that no delta makes PrefetchSources
+// panic.
 func FuzzApply(f *testing.F) {
 	base := generateBytes(1, 100)
 	target := slices.Concat(base[50:], make([]byte, 30), base[:50])
@@ -83,6 +84,7 @@ func FuzzApply(f *testing.F) {
 	f.Add(base, []byte{0xff, 0x80}, uint16(20))
 	f.Fuzz(func(t *testing.T, base, encoded []byte, targetBytes uint16) {
 		first, second := make([]byte, targetBytes), bytes.Repeat([]byte{0xff}, int(targetBytes))
+		delta.PrefetchSources(base, encoded)
 		if err := delta.Apply(first, base, encoded); err != nil {
 			require.ErrorIs(t, err, delta.ErrInvalid)
 			return

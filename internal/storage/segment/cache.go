@@ -19,7 +19,13 @@ const (
 // valueCache holds the values that are the likeliest to be the previous value of an event that comes soon: those of hot
 // keys, which also have the longest delta chains, and those of point reads. An engine never reuses an address, so no
 // entry needs invalidation. It is safe for concurrent use.
-type valueCache []atomic.Pointer[cachedValue]
+type valueCache []cacheSlot
+
+type cacheSlot struct {
+	// address is that of a recent entry. It spares most misses the access to the entry, which decides.
+	address atomic.Uint64
+	entry   atomic.Pointer[cachedValue]
+}
 
 // newValueCache returns one of an engine's two caches.
 func newValueCache(memory membudget.Budget) valueCache {
@@ -31,7 +37,7 @@ type cachedValue struct {
 	value   []byte
 }
 
-func (c *valueCache) getSlot(address record.Address) *atomic.Pointer[cachedValue] {
+func (c *valueCache) getSlot(address record.Address) *cacheSlot {
 	slotIndex, _ := bits.Mul64(uint64(address)*0x9E3779B97F4A7C15, uint64(len(*c)))
 	return &(*c)[slotIndex]
 }
@@ -41,7 +47,11 @@ func (c *valueCache) getValue(address record.Address) []byte {
 	if c == nil {
 		return nil
 	}
-	if entry := c.getSlot(address).Load(); entry != nil && entry.address == address {
+	slot := c.getSlot(address)
+	if slot.address.Load() != uint64(address) {
+		return nil
+	}
+	if entry := slot.entry.Load(); entry != nil && entry.address == address {
 		return entry.value
 	}
 	return nil
@@ -72,7 +82,9 @@ func (c *valueCache) addVersion(address record.Address, version *kv.KeyValue) {
 }
 
 func (c *valueCache) addValue(address record.Address, value []byte) {
-	c.getSlot(address).Store(&cachedValue{address: address, value: value})
+	slot := c.getSlot(address)
+	slot.entry.Store(&cachedValue{address: address, value: value})
+	slot.address.Store(uint64(address))
 }
 
 func isHot(put *record.Record) bool {

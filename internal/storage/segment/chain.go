@@ -1,13 +1,7 @@
 package segment
 
 import (
-	"fmt"
-	"slices"
-	"sync"
-
-	"github.com/voskar-cloud/revstore/internal/delta"
 	"github.com/voskar-cloud/revstore/internal/kv"
-	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
@@ -52,73 +46,6 @@ func (s *fileSet) findVersion(address record.Address, revision kv.Revision, outp
 	}
 	current := *output
 	return s.rewindChain(&current, output, func(candidate *record.Record) bool { return candidate.Revision > revision })
-}
-
-// valueDecoder holds the buffers for rebuilding values from delta chains.
-type valueDecoder struct {
-	deltas  []pendingDelta
-	buffers [2][]byte
-}
-
-type pendingDelta struct {
-	payload    []byte
-	valueBytes int
-}
-
-var valueDecoders = sync.Pool{New: func() any { return new(valueDecoder) }}
-
-// decodeValue writes the value of put to output, whose length is put.ValueBytes. cache can be nil.
-func (s *fileSet) decodeValue(put *record.Record, output []byte, cache *valueCache) error {
-	decoder := valueDecoders.Get().(*valueDecoder)
-	defer func() {
-		clear(decoder.deltas)
-		decoder.deltas = decoder.deltas[:0]
-		valueDecoders.Put(decoder)
-	}()
-	base, err := s.collectDeltas(*put, decoder, cache)
-	if err != nil {
-		return err
-	}
-	if len(decoder.deltas) == 0 {
-		copy(output, base)
-	}
-	for position, step := range slices.Backward(decoder.deltas) {
-		target := output
-		if position > 0 {
-			buffer := &decoder.buffers[position%2]
-			*buffer = slices.Grow((*buffer)[:0], step.valueBytes)
-			target = (*buffer)[:step.valueBytes]
-		}
-		if err := applyDelta(target, base, step.payload, put.Address); err != nil {
-			return err
-		}
-		base = target
-	}
-	return nil
-}
-
-// collectDeltas appends to decoder.deltas those that lead to current, newest first, and returns the oldest one's base.
-func (s *fileSet) collectDeltas(current record.Record, decoder *valueDecoder, cache *valueCache) (base []byte, err error) {
-	for current.Encoding != record.Raw {
-		if cached := cache.getValue(current.Address); cached != nil {
-			return cached, nil
-		}
-		decoder.deltas = append(decoder.deltas, pendingDelta{payload: current.Payload, valueBytes: current.ValueBytes})
-		if current.Encoding == record.FromDictionary {
-			return current.Dictionary.Values, nil
-		}
-		if err := s.readRecord(current.PreviousAddress, &current); err != nil {
-			return nil, err
-		}
-	}
-	return current.Payload, nil
-}
-
-func applyDelta(target, base, payload []byte, address record.Address) error {
-	if err := delta.Apply(target, base, payload); err != nil {
-		return fmt.Errorf("decode value at address %d: %w: %w", address, err, storage.ErrCorrupt)
-	}
-	return nil
 }
 
 // describeVersion returns the version that stored describes, without its key and value.

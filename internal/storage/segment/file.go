@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/voskar-cloud/revstore/internal/cpucache"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
@@ -16,6 +17,9 @@ import (
 
 // markIntervalBytes is the distance between marks, and so the length of the scan that finds a revision.
 const markIntervalBytes = 16 << 10
+
+// prefetchedRecordBytes covers a typical record that is not raw.
+const prefetchedRecordBytes = 448
 
 // mark gives the revision of the record at an address.
 type mark struct {
@@ -111,13 +115,34 @@ func (f *dataFile) findOffset(address record.Address) (int64, error) {
 	return entry.offset, err
 }
 
+// recordLocation is where the record at address is stored.
+type recordLocation struct {
+	file    *dataFile
+	offset  int64
+	address record.Address
+}
+
+func (l recordLocation) readRecord(output *record.Record) error {
+	_, err := l.file.decodeRecord(l.offset, l.address, output)
+	return err
+}
+
+// prefetchRecord returns the location of the record at address, and prefetches its start if the file is in memory.
+func (f *dataFile) prefetchRecord(address record.Address) (recordLocation, error) {
+	offset, err := f.findOffset(address)
+	if content := f.content.Load(); content != nil && err == nil {
+		cpucache.PrefetchBytes((*content)[min(offset, int64(len(*content))):], prefetchedRecordBytes)
+	}
+	return recordLocation{file: f, offset: offset, address: address}, err
+}
+
 // readRecord decodes the record at address into output.
 func (f *dataFile) readRecord(address record.Address, output *record.Record) error {
-	offset, err := f.findOffset(address)
-	if err == nil {
-		_, err = f.decodeRecord(offset, address, output)
+	location, err := f.prefetchRecord(address)
+	if err != nil {
+		return err
 	}
-	return err
+	return location.readRecord(output)
 }
 
 func (f *dataFile) decodeRecord(offset int64, address record.Address, output *record.Record) (frameBytes int, err error) {

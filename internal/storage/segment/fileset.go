@@ -52,28 +52,30 @@ func (s *fileSet) findFile(address record.Address) int {
 
 // readRecord decodes the record at address into output.
 func (s *fileSet) readRecord(address record.Address, output *record.Record) error {
-	for set := s; set != nil; set = set.next.Load() {
-		if position := set.findFile(address); position >= 0 && address < set.files[position].getEnd() {
-			return set.files[position].readRecord(address, output)
-		}
+	location, err := s.prefetchRecord(address)
+	if err != nil {
+		return err
 	}
-	return fmt.Errorf("no file holds address %d: %w", address, storage.ErrCorrupt)
+	return location.readRecord(output)
 }
 
-// findMappedFrame returns the unverified bytes from the record at address on, or nil if they are not mapped.
-func (s *fileSet) findMappedFrame(address record.Address) []byte {
-	position := s.findFile(address)
-	// The writer appends to the buffer of the active file.
-	if position < 0 || position == len(s.files)-1 {
-		return nil
+// prefetchRecord returns the location of the record at address, and prefetches its start. It does no I/O.
+func (s *fileSet) prefetchRecord(address record.Address) (recordLocation, error) {
+	for set := s; set != nil; set = set.next.Load() {
+		if position := set.findFile(address); position >= 0 && address < set.files[position].getEnd() {
+			return set.files[position].prefetchRecord(address)
+		}
 	}
-	file := s.files[position]
-	offset, err := file.findOffset(address)
-	content := file.content.Load()
-	if err != nil || content == nil {
-		return nil
+	return recordLocation{}, fmt.Errorf("no file holds address %d: %w", address, storage.ErrCorrupt)
+}
+
+// prefetchRecords is prefetchRecord for each address but zero. Neighboring keys have records anywhere in the files.
+func (s *fileSet) prefetchRecords(addresses []record.Address) {
+	for _, address := range addresses {
+		if address != 0 {
+			_, _ = s.prefetchRecord(address) // The read reports an error.
+		}
 	}
-	return (*content)[min(offset, int64(len(*content))):]
 }
 
 // scanRecords visits the records with addresses in [start, end), until visit returns false.

@@ -27,8 +27,8 @@ func (b *leasedBatch) startLoading(r *reader) {
 	b.workers = startWorkers(r.countWorkers(len(b.addresses)), len(b.addresses), func(start, end int) error {
 		var put record.Record
 		for position := start; position < end; position++ {
-			if (position-start)%touchCount == 0 {
-				r.files.touchRecords(b.addresses[position:min(position+touchCount, end)])
+			if (position-start)%prefetchGroupSize == 0 {
+				r.files.prefetchRecords(b.addresses[position:min(position+prefetchGroupSize, end)])
 			}
 			if err := r.files.readRecord(b.addresses[position], &put); err != nil {
 				return err

@@ -25,10 +25,8 @@ const (
 	// A value below largeValueBytes is reported after its load, which saves a call of the meter.
 	largeValueBytes = 16 << 10
 
-	// touchRecords reads touchBytes of touchCount records.
-	touchCount     = 16
-	touchBytes     = 512
-	cacheLineBytes = 64
+	// The cache misses of prefetchGroupSize records overlap.
+	prefetchGroupSize = 16
 )
 
 // arena allocates the keys and values of a batch. allocateBytes is safe for concurrent use.
@@ -204,8 +202,8 @@ func (l *loader) visitTasks(tasks []loadTask) {
 	for position := 0; position < len(tasks) && !l.isStopped; position++ {
 		task := &tasks[position]
 		if !task.isLoaded {
-			if position%touchCount == 0 {
-				l.touchRecords(tasks[position:])
+			if position%prefetchGroupSize == 0 {
+				l.prefetchRecords(tasks[position:])
 			}
 			l.lateMemory.source.resetArena()
 			l.err = l.load(task, l.lateMemory)
@@ -222,8 +220,8 @@ func (l *loader) visitTasks(tasks []loadTask) {
 func (l *loader) loadAhead(start, end int) (err error) {
 	tasks, memory := l.tasks[start:end], &chunkAllocator{source: l.memory}
 	for position := 0; position < len(tasks) && err == nil && l.memory.usedBytes.Load() < maxArenaBytes; position++ {
-		if position%touchCount == 0 {
-			l.touchRecords(tasks[position:])
+		if position%prefetchGroupSize == 0 {
+			l.prefetchRecords(tasks[position:])
 		}
 		tasks[position].isLoaded = true
 		memory.remainingTaskCount = len(tasks) - position
@@ -232,29 +230,11 @@ func (l *loader) loadAhead(start, end int) (err error) {
 	return err
 }
 
-// touchRecords touches the records of the first tasks.
-func (l *loader) touchRecords(tasks []loadTask) {
-	var addresses [touchCount]record.Address
-	for position := range min(len(tasks), touchCount) {
+// prefetchRecords prefetches the records of the first prefetchGroupSize tasks.
+func (l *loader) prefetchRecords(tasks []loadTask) {
+	var addresses [prefetchGroupSize]record.Address
+	for position := range min(len(tasks), prefetchGroupSize) {
 		addresses[position] = tasks[position].address
 	}
-	l.reader.files.touchRecords(addresses[:min(len(tasks), touchCount)])
-}
-
-// touchRecords reads the first cache lines of at most touchCount records. Neighboring keys have records anywhere in the
-// files, and these loads overlap, whereas each would stall the decoding of its record.
-func (s *fileSet) touchRecords(addresses []record.Address) {
-	var frames [touchCount][]byte
-	for position, address := range addresses {
-		frames[position] = s.findMappedFrame(address)
-	}
-	var sum byte
-	for offset := 0; offset < touchBytes; offset += cacheLineBytes {
-		for _, frame := range frames[:len(addresses)] {
-			if offset < len(frame) {
-				sum += frame[offset]
-			}
-		}
-	}
-	runtime.KeepAlive(sum)
+	l.reader.files.prefetchRecords(addresses[:])
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/voskar-cloud/revstore/internal/cpucache"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -153,47 +154,88 @@ func (r *reader) loadTable(query storage.PrefetchQuery, maxValueBytes int) *pref
 }
 
 // loadEntries fills the entries in [start, end), until the current and predicted values use up table.remainingBytes.
-func (r *reader) loadEntries(table *prefetchTable, start, end int) error {
-	encoder := prefetchEncoders.Get().(*valueEncoder)
-	defer prefetchEncoders.Put(encoder)
+// Each step takes a group of keys and prefetches for the next step, so that their cache misses overlap.
+func (r *reader) loadEntries(table *prefetchTable, start, end int) (err error) {
+	encoder, decoder := prefetchEncoders.Get().(*valueEncoder), valueDecoders.Get().(*valueDecoder)
+	defer func() {
+		decoder.resetChains(prefetchGroupSize)
+		prefetchEncoders.Put(encoder)
+		valueDecoders.Put(decoder)
+	}()
 	encoder.indexes = r.engine.encoder.indexes
-	var cursors [touchCount]index.Cursor
-	var addresses [touchCount]record.Address
-	for ; start < end && table.remainingBytes.Load() > 0; start += touchCount {
-		count := min(end-start, touchCount)
-		r.keys.FindCursors(table.query.Keys[start:start+count], cursors[:count])
-		for offset := range count {
-			table.entries[start+offset].cursor = cursors[offset]
-			addresses[offset] = getLinkAddress(cursors[offset].GetHead(), table.baseRevision)
+	for ; start < end && err == nil && table.remainingBytes.Load() > 0; start += prefetchGroupSize {
+		chains := decoder.chains[:min(end-start, prefetchGroupSize)]
+		decoder.resetChains(len(chains))
+		if err = r.readChains(table, start, chains); err != nil {
+			break
 		}
-		r.files.touchRecords(addresses[:count])
-		for offset, address := range addresses[:count] {
-			err := r.loadEntry(table, start+offset, address)
+		chains[0].prefetchBase()
+		for offset := range chains {
+			if offset+1 < len(chains) {
+				chains[offset+1].prefetchBase()
+			}
+			err = table.buildVersion(start+offset, decoder, &chains[offset])
 			if err != nil || !table.entries[start+offset].isLoaded {
 				return err
 			}
 			r.predictPut(table, start+offset, encoder)
 		}
 	}
-	return nil
+	return err
 }
 
-// loadEntry loads the record at address, which can be zero, unless its value exceeds table.remainingBytes.
-func (r *reader) loadEntry(table *prefetchTable, position int, address record.Address) (err error) {
-	entry, withValue := &table.entries[position], table.query.WithValues
-	if address != 0 {
-		err = r.files.readRecord(address, &entry.newest)
+// readChains finds the keys of the entries from start on, one for each of chains. It reads their newest records, and
+// the chains of those whose values are needed.
+func (r *reader) readChains(table *prefetchTable, start int, chains []deltaChain) (err error) {
+	entries, cache := table.entries[start:start+len(chains)], &r.engine.hotValues
+	var cursors [prefetchGroupSize]index.Cursor
+	var locations [prefetchGroupSize]recordLocation
+	cpucache.PrefetchSlice(entries)
+	r.keys.FindCursors(table.query.Keys[start:start+len(entries)], cursors[:len(entries)])
+	for offset := 0; offset < len(entries) && err == nil; offset++ {
+		entries[offset].cursor = cursors[offset]
+		if address := getLinkAddress(cursors[offset].GetHead(), table.baseRevision); address != 0 {
+			locations[offset], err = r.files.prefetchRecord(address)
+			cpucache.PrefetchValue(cache.getSlot(address))
+		}
 	}
-	if err == nil && table.canOmitValue(position) {
-		entry.version, entry.isLoaded, entry.omitsValue = describeVersion(&entry.newest), true, true
-		entry.version.Key = table.query.Keys[position]
-		return nil
+	for offset := 0; offset < len(entries) && err == nil; offset++ {
+		entry := &entries[offset]
+		if locations[offset].file != nil {
+			err = locations[offset].readRecord(&entry.newest)
+		}
+		entry.omitsValue = err == nil && table.canOmitValue(start+offset)
+		if err != nil || entry.omitsValue || !table.query.WithValues || !isLive(&entry.newest) {
+			continue
+		}
+		if entry.version.Value = cache.getValue(entry.newest.Address); entry.version.Value != nil {
+			chains[offset].base = entry.version.Value
+		} else {
+			err = r.files.extendChain(&chains[offset], &entry.newest, nil)
+		}
 	}
-	if err != nil || withValue && table.remainingBytes.Add(-int64(entry.newest.ValueBytes)) < 0 {
+	if err != nil {
 		return err
 	}
-	if isLive(&entry.newest) {
-		entry.version, err = r.files.loadPut(&entry.newest, withValue, &r.engine.hotValues, allocateOnHeap)
+	return r.files.completeChains(chains, nil)
+}
+
+// buildVersion completes the entry at position after readChains, unless its value exceeds t.remainingBytes.
+func (t *prefetchTable) buildVersion(position int, decoder *valueDecoder, chain *deltaChain) (err error) {
+	entry, withValue := &t.entries[position], t.query.WithValues
+	switch cached := entry.version.Value; {
+	case entry.omitsValue:
+		entry.version = describeVersion(&entry.newest)
+		entry.version.Key = t.query.Keys[position]
+	case withValue && t.remainingBytes.Add(-int64(entry.newest.ValueBytes)) < 0:
+		return nil
+	case !isLive(&entry.newest):
+	case withValue && cached == nil:
+		entry.version = newKeyValue(&entry.newest, true, allocateOnHeap)
+		err = decoder.applyChain(chain, entry.version.Value, entry.newest.Address)
+	default:
+		entry.version = newKeyValue(&entry.newest, false, allocateOnHeap)
+		entry.version.Value = cached
 	}
 	entry.isLoaded = err == nil
 	return err
