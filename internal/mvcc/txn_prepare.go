@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/voskar-cloud/revstore/internal/cpucache"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
@@ -120,6 +121,12 @@ func (q *txnQueue) takeTxn(engine storage.Writer, observer Observer) (*txn, erro
 		engine.Prefetch(group.prefetcher.getQuery())
 	}
 	q.nextTxnIndex++
+	if q.nextTxnIndex < len(q.group.txns) {
+		// Another processor has prepared it.
+		following := &q.group.txns[q.nextTxnIndex]
+		cpucache.PrefetchSlice(following.compares[:min(1, len(following.compares))])
+		cpucache.PrefetchSlice(following.success[:min(1, len(following.success))])
+	}
 	return &q.group.txns[q.nextTxnIndex-1], nil
 }
 

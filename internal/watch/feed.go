@@ -6,12 +6,16 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/voskar-cloud/revstore/internal/cpucache"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 // eventOverheadBytes approximates the memory of a recentEvent and its encodings, apart from keys and values.
 const eventOverheadBytes = 512
+
+// prefetchedEventCount is about the number of events that a current watcher takes at once under load.
+const prefetchedEventCount = 8
 
 // feed lists the recent events of one key range for all its watchers. Hub.mutex guards every field but keys.
 type feed struct {
@@ -41,6 +45,9 @@ func (f *feed) appendEvent(event *recentEvent) {
 func (f *feed) getEventsFrom(revision kv.Revision) []*recentEvent {
 	// Most cursors are near the end, and each probe is a cache miss, so bound the search from there first.
 	start := len(f.events)
+	for _, event := range f.events[max(0, start-prefetchedEventCount):] {
+		cpucache.PrefetchValue(&event.Event)
+	}
 	for step := 1; start > 0 && f.events[start-1].getRevision() >= revision; step *= 2 {
 		start = max(0, start-step)
 	}

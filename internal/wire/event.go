@@ -4,6 +4,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/voskar-cloud/revstore/internal/cpucache"
 	"github.com/voskar-cloud/revstore/internal/kv"
 )
 
@@ -26,6 +27,9 @@ const (
 
 // minSharedValueBytes is the size from which a reference to a value is cheaper than a copy.
 const minSharedValueBytes = 256
+
+// maxPrefetchedValueBytes of a shared value are prefetched for its send, which follows soon on the same goroutine.
+const maxPrefetchedValueBytes = 2560
 
 // maxFramingBytes bounds the encoded size of a typical version without its key and value.
 const maxFramingBytes = 40
@@ -73,6 +77,7 @@ func AppendEvents(buffers mem.BufferSlice, events []*kv.Event, withPrevious bool
 	framingBytes := 0
 	for _, event := range events {
 		framingBytes += estimateFramingBytes(event, withPrevious)
+		cpucache.PrefetchSlice(event.Current.Key)
 	}
 	encoder := eventEncoder{buffer: make([]byte, 0, framingBytes), parts: make([]mem.SliceBuffer, 0, cap(buffers)-len(buffers))}
 	for _, event := range events {
@@ -136,6 +141,7 @@ func (e *eventEncoder) encodeKeyValue(field protowire.Number, version *kv.KeyVal
 	if e.parts != nil && len(version.Value) >= minSharedValueBytes {
 		buffer = appendLength(buffer, fieldValue, len(version.Value))
 		e.parts = append(e.parts, buffer, version.Value)
+		cpucache.PrefetchBytes(version.Value, maxPrefetchedValueBytes)
 		buffer = buffer[len(buffer):]
 	} else {
 		buffer = appendBytes(buffer, fieldValue, version.Value)

@@ -65,6 +65,9 @@ func (t *prefetchTable) findPosition(key []byte) int {
 	keys := t.query.Keys
 	for position := t.lastPosition; position < min(t.lastPosition+2, len(keys)); position++ {
 		if bytes.Equal(keys[position], key) {
+			if position > t.lastPosition {
+				t.prefetchEntriesAfter(position)
+			}
 			t.lastPosition = position
 			return position
 		}
@@ -81,6 +84,19 @@ func (t *prefetchTable) findPosition(key []byte) int {
 	}
 	t.lastPosition = position
 	return position
+}
+
+// prefetchEntriesAfter prefetches what the writer reads for the next two keys, which another processor has loaded.
+func (t *prefetchTable) prefetchEntriesAfter(position int) {
+	if position+2 < len(t.entries) {
+		cpucache.PrefetchValue(&t.entries[position+2])
+		cpucache.PrefetchSlice(t.query.Keys[position+2])
+	}
+	if position+1 < len(t.entries) {
+		next := &t.entries[position+1]
+		cpucache.PrefetchSlice(next.version.Key)
+		cpucache.PrefetchBytes(next.predicted.encoded.payload, prefetchedRecordBytes)
+	}
 }
 
 // findPrefetchedKey returns nil unless key is prefetched and its next record still links to the prefetched one.
