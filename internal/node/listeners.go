@@ -11,6 +11,7 @@ import (
 	"net/http/pprof"
 	"net/url"
 	"os"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -247,6 +248,7 @@ func (n *node) newStatusHandler() http.Handler {
 
 func (n *node) addProfiling(handler http.Handler) http.Handler {
 	if !n.config.EnablePprof {
+		runtime.MemProfileRate = 0 // Sampling allocations takes 1% of the CPU, and nobody could read the samples.
 		return handler
 	}
 	mux := http.NewServeMux()
