@@ -159,12 +159,14 @@ func (r *reader) loadTable(query storage.PrefetchQuery, maxValueBytes int) *pref
 	table.engine, table.query, table.entries = r.engine, query, slices.Grow(table.entries, keyCount)[:keyCount]
 	table.baseRevision = kv.Revision(r.engine.sharedBaseRevision.Load())
 	table.remainingBytes.Store(int64(maxValueBytes))
-	workerCount := r.countWorkers(keyCount)
+	workerCount := r.countWorkers(keyCount / 2)
 	// The writer repeats a failed read, and reports its error.
 	if workerCount == 1 {
 		_ = catchFault(func() error { return r.loadEntries(table, 0, keyCount) })
 	} else {
-		_ = runClaims(workerCount, keyCount, func(start, end int) error { return r.loadEntries(table, start, end) })
+		_ = runClaims(workerCount, (keyCount+prefetchGroupSize-1)/prefetchGroupSize, func(start, end int) error {
+			return r.loadEntries(table, start*prefetchGroupSize, min(end*prefetchGroupSize, keyCount))
+		})
 	}
 	return table
 }
