@@ -2,6 +2,4 @@
 
 package node
 
-import "github.com/voskar-cloud/revstore/internal/membudget"
-
-func adviseHugePages(membudget.Budget) {}
+func adviseHugePages(int64) {}

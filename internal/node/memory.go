@@ -3,6 +3,8 @@ package node
 import (
 	"fmt"
 	"runtime"
+	"runtime/debug"
+	"sync"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/client_golang/prometheus"
@@ -10,6 +12,9 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/membudget"
 )
+
+// hugePageAdvice is given once, because a later call would clear the freed heap, and so make it resident.
+var hugePageAdvice sync.Once
 
 // applyMemoryBudget returns configured or, if that is zero, the limit of the cgroup or else the machine's memory. It sets
 // Go's memory limit to 90% of the result, unless the operator set GOMEMLIMIT. It lowers GOMAXPROCS to what the result supports.
@@ -26,8 +31,8 @@ func applyMemoryBudget(configured membudget.Budget) (membudget.Budget, error) {
 	if runtime.GOMAXPROCS(0) > maxProcessorCount {
 		runtime.GOMAXPROCS(maxProcessorCount)
 	}
-	adviseHugePages(membudget.Budget(budgetBytes))
 	_, err = memlimit.Set(memlimit.WithProvider(memlimit.Limit(budgetBytes)))
+	hugePageAdvice.Do(func() { adviseHugePages(min(int64(budgetBytes), debug.SetMemoryLimit(-1))) })
 	return membudget.Budget(budgetBytes), err
 }
 
