@@ -159,6 +159,7 @@ func (r *reader) loadTable(query storage.PrefetchQuery, maxValueBytes int) *pref
 	table.engine, table.query, table.entries = r.engine, query, slices.Grow(table.entries, keyCount)[:keyCount]
 	table.baseRevision = kv.Revision(r.engine.sharedBaseRevision.Load())
 	table.remainingBytes.Store(int64(maxValueBytes))
+	// With overlapping cache misses, a key takes half the time of another task. Each worker takes whole groups.
 	workerCount := r.countWorkers(keyCount / 2)
 	// The writer repeats a failed read, and reports its error.
 	if workerCount == 1 {
