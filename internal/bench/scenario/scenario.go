@@ -33,6 +33,7 @@ type Options struct {
 	LaggingCount     int
 	StalledCount     int
 	Absence          time.Duration // 0 selects the scenario's default.
+	SlowFaultNames   []string      // Default: all.
 }
 
 // getLoadSteps returns one step per rate.
@@ -189,6 +190,9 @@ func (s Script) Validate(options Options, config *load.Config, cluster *target.C
 		return fmt.Errorf("scenario %s stops processes, so it needs --server", s.Name)
 	case options.Warmup < 0 || options.Absence < 0 || options.OverloadDuration < 0 || options.BacklogRate < 0 || options.LaggingCount < 0 || options.StalledCount < 0:
 		return errors.New("the warm-up, the absence, the overload duration, the backlog rate and the watcher counts must not be negative")
+	}
+	if _, err := selectSlowFaults(options.SlowFaultNames); err != nil {
+		return err
 	}
 	for _, step := range options.getLoadSteps() {
 		if err := step.Validate(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/bench/load"
@@ -30,7 +31,31 @@ var slowFaults = []slowFault{
 	{name: "cpu-50%", runPercent: 50},
 	{name: "cpu-10%", runPercent: 10},
 	{name: "5-mbit", link: linkemu.Config{BitsPerSecond: 5e6}},
+	{name: "20-mbit", link: linkemu.Config{BitsPerSecond: 20e6}},
 	{name: "stalls", link: linkemu.Config{StallProbability: 0.01}},
+}
+
+// ListSlowFaultNames returns the valid elements of Options.SlowFaultNames.
+func ListSlowFaultNames() (names []string) {
+	for _, fault := range slowFaults {
+		names = append(names, fault.name)
+	}
+	return names
+}
+
+// selectSlowFaults returns the faults with names, in that order, or all faults if names is empty.
+func selectSlowFaults(names []string) (faults []slowFault, err error) {
+	if len(names) == 0 {
+		return slowFaults, nil
+	}
+	for _, name := range names {
+		index := slices.Index(ListSlowFaultNames(), name)
+		if index < 0 {
+			return nil, fmt.Errorf("--slow-faults has %q, expected any of %s", name, strings.Join(ListSlowFaultNames(), ", "))
+		}
+		faults = append(faults, slowFaults[index])
+	}
+	return faults, nil
 }
 
 // memberSelector returns the members that get a fault, or nil if the cluster is too small.
@@ -52,7 +77,13 @@ func selectFollowers(followerCount int) memberSelector {
 func newSlowScript(name, description string, selectMembers memberSelector) Script {
 	return Script{
 		Name: name, Description: description, NeedsLocalCluster: true, PartitionsPeers: true,
-		run: func(r *runner) error { return r.runSlowFaults(slowFaults, selectMembers) },
+		run: func(r *runner) error {
+			faults, err := selectSlowFaults(r.SlowFaultNames)
+			if err != nil {
+				return err
+			}
+			return r.runSlowFaults(faults, selectMembers)
+		},
 	}
 }
 
