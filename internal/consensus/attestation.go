@@ -96,6 +96,7 @@ func (n *Node) describeWait() Wait {
 		wait.Reason, wait.IsForDisk = "this member's disk is unverified, and too few verified members have answered", true
 	case n.recovery.IsFloorUnreachable(n.now):
 		wait.Reason = "this member lacks entries that it may have acknowledged" + tooFewReports
+		wait.IsForDisk = n.applied.Index > 0 && !n.config.Log.MayLackSyncedData()
 	case len(absentIDs) > 0 && isNeededVoterSilent:
 		wait.Reason = "the cluster last ran without " + current.FormatMembers(absentIDs) +
 			" and needs a majority of the other voters"

@@ -198,3 +198,28 @@ func TestScenarioSupersededEntriesAreInvisibleBeforeJump(t *testing.T) {
 		requireProgress(c, survivor, wiped)
 	})
 }
+
+// The rebooted member takes its floor from an uncommitted entry, whose only copy is then lost.
+func TestScenarioIntactDiskBelowLostFloorCanBeAttested(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		stopClients(c)
+		damaged, rebooted := members[0], members[2]
+		stopMembers(rebooted)
+		release := holdMessages(c, func(message *raftpb.Message) bool {
+			return message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgPreVote
+		})
+		startWrite(c, damaged)
+		c.runFor(200 * time.Millisecond)
+		restartMember(damaged)
+		startMembers(rebooted)
+		c.runFor(2 * time.Second)
+		c.eraseLog(damaged)
+		startMembers(damaged)
+		release(matchNone)
+		c.runFor(10 * time.Second) // While all voters answer, the advice waits that long.
+		requireAdvice(c, rebooted, diskAdvice)
+		c.attestDisks(false)
+		requireProgress(c, members...)
+		require.Zero(t, c.history.jumpRevision)
+	})
+}
