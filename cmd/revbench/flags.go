@@ -76,7 +76,8 @@ func addScenarioFlags(flags *pflag.FlagSet, options *scenario.Options) {
 	flags.IntVar(&options.RepeatCount, "repeat", 3, "repetitions of a fault, a list, a burst or a latency probe")
 	flags.IntVar(&options.Capacity, "capacity", 0, "overload, peak-failover: the capacity in writes per second (default: search, starting at --rate)")
 	flags.StringSliceVar(&options.SlowFaultNames, "slow-faults", scenario.ListSlowFaultNames(), "slow-*: the faults")
-	flags.DurationVar(&options.OverloadDuration, "overload-duration", 0, "overload: time at twice the capacity (default: --duration)")
+	flags.DurationVar(&options.OverloadDuration, "overload-duration", 0,
+		"overload, slow-*: time at twice the capacity, or with each fault (default: --duration)")
 	flags.Int64Var(&options.FillCount, "fill", 7_200_000, "fill: revisions to write")
 	flags.Int64Var(&options.BacklogCount, "backlog", 1_000_000, "catch-up, resume: events that the watchers are behind")
 	flags.IntVar(&options.BacklogRate, "backlog-rate", 0, "fill, catch-up, resume, return-late: rate at which the history or backlog is written (default: --rate)")

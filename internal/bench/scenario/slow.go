@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -99,7 +100,8 @@ func (r *runner) runSlowFaults(faults []slowFault, selectMembers memberSelector)
 		onset := load.Step{Name: fault.name + "-onset", Rate: r.Rates[0], Duration: onsetDuration}
 		onset.Action = func(ctx context.Context, _ load.Measurements) error { return o.injectFault(ctx, fault, selectMembers) }
 		heal := load.Step{Name: "heal", Rate: r.Rates[0], Duration: healDuration, Action: o.endFault}
-		steps = append(steps, onset, r.newStep(fault.name, nil), heal)
+		steady := load.Step{Name: fault.name, Rate: r.Rates[0], Duration: cmp.Or(r.OverloadDuration, r.Durations[0])}
+		steps = append(steps, onset, steady, heal)
 	}
 	return r.runAfterBaseline(1, steps...)
 }
