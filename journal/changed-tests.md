@@ -96,3 +96,9 @@ These tests named mechanisms that [no longer exist](relay.md). `test/leases` cov
 | `TestRenewalTimeoutDoublesWhileAllServersAreSlow`, `TestFallbackLeavesSessionWhoseMemberLosesItsLeader`, `TestRequestsCountAsLostOnlyWhileHeartbeatsLackNewEchoes` | Deleted with the timeout, the session and the echo |
 
 `TestNoMethodServesAnonymousCallerInAnyServerState` is stricter: only a server that does not serve, or that lacks a required leader, may answer Unavailable.
+
+## Small writes in a full queue
+
+`TestSmallWritesBypassLargeOnesOfTheSameClient` required that fewer small writes than the window are *admitted* beside a
+flood of large ones. Further ones [now wait](large-values.md#small-writes), so it requires that fewer are *sent*.
+`TestProbeLayout` has the 8 bytes of the commit index.

@@ -189,10 +189,7 @@ func (c *Controller) setPendingCount(now time.Duration, pendingCount int) {
 	if int64(limit) != c.limit.Load() {
 		c.limit.Store(int64(limit))
 	}
-	isFull := pendingCount >= limit
-	if isFull != c.isQueueFull.Load() {
-		c.isQueueFull.Store(isFull)
-	}
+	storeIfChanged(&c.isQueueFull, pendingCount >= limit)
 }
 
 // advanceTime ends the current interval if it is due.
@@ -226,6 +223,13 @@ func (c *Controller) SetPathLatency(latency time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.signal.pathLatency = latency
+}
+
+// ResetCongestion states that the queue has grown for a reason that is about to end, such as a slow leader.
+func (c *Controller) ResetCongestion() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.overload.initialCount, c.overload.growthCount = 0, 0
 }
 
 // GetBackgroundDelay returns the time until the next step of background work may start.

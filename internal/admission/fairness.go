@@ -16,8 +16,11 @@ const (
 	SmallWriteBytes = 2 << 10
 	// Such writes fill at most smallWindowEighths of the window, together with the proposals of low-volume clients.
 	smallWindowEighths = 7
-	// After a small write, this many of its client's writes are decoded, whose size the headers do not show.
+	// Each small write lets this many more of its client's writes be decoded, whose size the headers do not show. The
+	// total covers the calls of one socket read, whose headers all precede their proposals.
 	decodedWritesPerSmallWrite = 64
+	maxDecodedWriteCount       = 2048
+	recentWriteCount           = 4096
 )
 
 // fairnessState finds the clients whose proposals are expedited: they bypass the queue and its limits, which other
@@ -32,6 +35,10 @@ type fairnessState struct {
 	// set while it is positive.
 	excessLargeBytes int64
 	isMostlyLarge    atomic.Bool
+	// These two describe about the last recentWriteCount proposals instead. A member that is short of processors has its
+	// queue in the sockets, and few proposals pending.
+	recentExcessBytes int64
+	wasMostlyLarge    atomic.Bool
 }
 
 // Charge is what one incomplete proposal counts against its client.
@@ -58,7 +65,23 @@ func (c *Controller) IsExemptFromEarlyRefusal(client *Client) bool {
 	isQueueFull := c.isQueueFull.Load()
 	isRefusing := isQueueFull || c.unreadCount.Load() > 0
 	return c.IsLowVolume(client, 0) || client.pendingCost.Load() == 0 && !client.HasInputBacklog.Load() && !isQueueFull ||
-		isRefusing && c.fairness.isMostlyLarge.Load() && client.remainingDecodeCount.Add(-1) >= 0
+		isRefusing && c.IsMostlyLarge() && client.remainingDecodeCount.Add(-1) >= 0
+}
+
+// IsMostlyLarge reports whether writes of 4 KiB and more have most of the pending or the recent bytes. It takes no lock.
+func (c *Controller) IsMostlyLarge() bool {
+	return c.fairness.isMostlyLarge.Load() || c.fairness.wasMostlyLarge.Load()
+}
+
+// AdmitSmallWrite reports whether a write below SmallWriteBytes may join queue although that is full, so that large
+// writes are refused instead. Without hasMemory, the small ones take at most as much memory as those.
+func (c *Controller) AdmitSmallWrite(queue QueueState, hasMemory bool) bool {
+	isAdmitted := c.isQueueFull.Load() && queue.PendingCount < 2*maxWindows*c.config.WindowCount &&
+		(c.fairness.isMostlyLarge.Load() || hasMemory && c.fairness.wasMostlyLarge.Load())
+	if isAdmitted {
+		c.metrics.foreground.delayed.Inc()
+	}
+	return isAdmitted
 }
 
 func getCost(sizeBytes int) int64 { return int64(1 + sizeBytes/bytesPerCost) }
@@ -67,8 +90,10 @@ func getCost(sizeBytes int) int64 { return int64(1 + sizeBytes/bytesPerCost) }
 func (c *Controller) NewCharge(client *Client, sizeBytes int, isBacklogged bool) Charge {
 	charge := Charge{client: client, cost: int32(getCost(sizeBytes)), sizeBytes: int32(sizeBytes)}
 	isSmall := client != nil && sizeBytes < SmallWriteBytes
-	if isSmall && client.remainingDecodeCount.Load() < decodedWritesPerSmallWrite {
-		client.remainingDecodeCount.Store(decodedWritesPerSmallWrite)
+	if isSmall {
+		if remainingCount := client.remainingDecodeCount.Load(); remainingCount < maxDecodedWriteCount {
+			client.remainingDecodeCount.Store(max(remainingCount, 0) + decodedWritesPerSmallWrite)
+		}
 	}
 	if !isBacklogged && !c.isQueueFull.Load() {
 		return charge
@@ -113,16 +138,27 @@ func (f *fairnessState) addCost(charge Charge, cost int64) {
 	clientCost := charge.client.pendingCost.Add(cost)
 	f.totalCost += cost
 	f.totalSquaredCost += cost * (2*clientCost - cost)
-	if addedBytes := cost / int64(charge.cost) * int64(charge.sizeBytes); charge.cost > 1 {
-		f.excessLargeBytes += addedBytes
+	excessBytes := int64(charge.sizeBytes)
+	if charge.cost == 1 {
+		excessBytes = -excessBytes
+	}
+	if cost > 0 {
+		f.excessLargeBytes += excessBytes
+		f.recentExcessBytes += excessBytes - f.recentExcessBytes/recentWriteCount
 	} else {
-		f.excessLargeBytes -= addedBytes
+		f.excessLargeBytes -= excessBytes
 	}
-	if isMostlyLarge := f.excessLargeBytes > 0; isMostlyLarge != f.isMostlyLarge.Load() {
-		f.isMostlyLarge.Store(isMostlyLarge)
-	}
+	storeIfChanged(&f.isMostlyLarge, f.excessLargeBytes > 0)
+	storeIfChanged(&f.wasMostlyLarge, f.recentExcessBytes > 0)
 	maxCost := f.totalSquaredCost / max(f.totalCost, 1) / lowVolumeDivisor
 	if maxCost != f.maxLowVolumeCost.Load() { // A store would invalidate the cache line of every connection's reader.
 		f.maxLowVolumeCost.Store(maxCost)
+	}
+}
+
+// storeIfChanged avoids a store, which would invalidate the cache line of every connection's reader.
+func storeIfChanged(flag *atomic.Bool, value bool) {
+	if flag.Load() != value {
+		flag.Store(value)
 	}
 }

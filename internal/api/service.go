@@ -12,6 +12,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/api/gateway"
 	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 // service holds what the handlers of all services share.
@@ -65,7 +66,7 @@ func (s *service) prepareRead(ctx context.Context, isSerializable bool) error {
 	if isSerializable && int64(s.Backend.GetStore().GetRevision()) >= s.ReturnedRevisions.GetRevision() {
 		return nil
 	}
-	return s.Backend.WaitForReadIndex(ctx)
+	return s.Backend.WaitForReadIndex(status.WithRepeatableRead(ctx))
 }
 
 // executeCommand passes command through the log and returns its response.

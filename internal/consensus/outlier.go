@@ -49,6 +49,7 @@ func (n *Node) tickOutliers(lateness time.Duration) {
 		Now: n.now, Lateness: lateness, SyncDuration: n.getBusyDuration(n.appends.isBusy, n.appends.busySince),
 		CommitIndex: n.commitIndex, AppliedIndex: n.applied.Index,
 	})
+	n.proposals.SetPaused(n.leadership == nil && n.outliers.IsSuspect())
 	if !isProbeDue {
 		return
 	}
@@ -61,6 +62,12 @@ func (n *Node) tickOutliers(lateness time.Duration) {
 	n.updateReluctance()
 	n.election.SetRoundTrip(n.outliers.GetElectionRoundTrip())
 	n.config.Admission.SetPathLatency(n.outliers.GetPathLatency())
+	if n.outliers.ExpectsTakeover() || n.outliers.IsSuspect() {
+		n.config.Admission.ResetCongestion()
+	}
+	if n.outliers.GetVerdict().ShedsClients {
+		n.refuseMovableRequests()
+	}
 	for _, id := range n.health.ProbedIDs {
 		probe := n.outliers.BuildProbe(id)
 		n.sendControl(id, control{Timing: outlier.AppendProbe(nil, &probe)})
@@ -77,6 +84,13 @@ func (n *Node) tickOutliers(lateness time.Duration) {
 		n.metrics.takeovers.Inc()
 		n.takeOverLeadership()
 	}
+}
+
+// refuseMovableRequests fails the requests that have had no effect, if their clients would repeat them on another member.
+func (n *Node) refuseMovableRequests() {
+	n.publishStatus() // The callers read the verdict from it.
+	n.metrics.failedProposals.Add(float64(n.proposals.RefuseMovableProposals()))
+	n.reads.RefuseMovableReads()
 }
 
 // listSuccessors returns the voters to which this leader can transfer at once.

@@ -1,15 +1,19 @@
 package consensus
 
-import "go.etcd.io/raft/v3"
+import (
+	"go.etcd.io/raft/v3"
+
+	"github.com/voskar-cloud/revstore/internal/status"
+)
 
 // RequestReadBarrier calls callback exactly once: with nil when every entry that was committed before this call is
-// applied locally, or with an error.
-func (n *Node) RequestReadBarrier(callback func(error)) {
+// applied locally, or with an error. caller may be nil.
+func (n *Node) RequestReadBarrier(caller status.Caller, callback func(error)) {
 	refusal := ErrStopped
 	n.update(func() {
 		refusal = ErrNoLeader
 		if !n.isLeaderOverdue() {
-			refusal = n.reads.AddRead(n.now, callback)
+			refusal = n.reads.AddRead(n.now, caller, callback)
 		}
 	})
 	if refusal != nil {

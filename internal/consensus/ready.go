@@ -49,6 +49,10 @@ func (n *Node) setHardState(hardState *raftpb.HardState) {
 			// This member's proposals would wait for seconds behind entries that nobody accepts any more.
 			n.config.Network.DiscardQueues()
 		}
+		if n.leadership != nil {
+			n.outliers.HandleLeadershipLoss(n.now)
+			n.proposals.SetPaused(n.outliers.IsSuspect())
+		}
 		n.leadership = nil
 		n.reads.AbandonRound()
 	}

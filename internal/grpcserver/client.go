@@ -106,7 +106,12 @@ func (c *connection) releaseClient(owner *client) {
 }
 
 // Value is that method of Context for the values that all calls of a client share. It allocates nothing.
-func (s *Stream) Value(key any) any { return s.client.ctx.Value(key) }
+func (s *Stream) Value(key any) any {
+	if key == (streamKey{}) {
+		return s
+	}
+	return s.client.ctx.Value(key)
+}
 
 // DisconnectClient cancels all calls of the stream's client, and frees their unsent messages. Of a shared connection, it
 // cancels only this call.

@@ -58,14 +58,30 @@ func (s *Stream) findTrial() *endpointTrial {
 		c.trial = nil
 		return nil
 	}
-	if c.socket.IsFromMember || c.socket.IsFromGateway || s.HasMetadata(rpcmeta.SharedConnectionKey) ||
-		!s.HasMetadata(c.server.config.Shed.ClientKey) {
+	if !s.hasRetryingClient() {
 		return nil
 	}
 	if c.trial == nil || c.trial.epoch != epoch {
 		c.trial = newEndpointTrial(epoch)
 	}
 	return c.trial
+}
+
+func (s *Stream) hasRetryingClient() bool {
+	c := s.connection
+	return !c.socket.IsFromMember && !c.socket.IsFromGateway && !s.HasMetadata(rpcmeta.SharedConnectionKey) &&
+		s.HasMetadata(c.server.config.Shed.ClientKey)
+}
+
+// IsMovable reports whether s is a unary call from before the server began to shed its clients, which its client would
+// repeat. If it then fails with Config.OverloadError, it gets ShedConfig.Error. It takes no lock.
+func (s *Stream) IsMovable() bool {
+	return s.method != nil && s.method.isShed && s.method.handleUnary != nil && s.admittedEpoch.Load() == 0 &&
+		s.connection.server.getShedEpoch() != 0 && s.hasRetryingClient() && s.hasTimeForRetry()
+}
+
+func (s *Stream) hasTimeForRetry() bool {
+	return s.deadline.IsZero() || time.Until(s.deadline) >= minRefusalTimeout
 }
 
 // isOnTrial reports whether shedCall must see the call before any other refusal, which its client would not repeat.
@@ -77,7 +93,11 @@ func (s *Stream) isOnTrial() bool {
 // shedCall reports whether the call must fail with ShedConfig.Error. request is nil for a stream.
 func (s *Stream) shedCall(request []byte) (isRefused bool) {
 	c, trial := s.connection, s.findTrial()
-	if trial == nil || len(request) > smallMessageBytes {
+	if trial == nil {
+		return false
+	}
+	if len(request) > smallMessageBytes {
+		s.admittedEpoch.Store(trial.epoch)
 		return false
 	}
 	key := requestKey{s.method, maphash.Bytes(requestSeed, request)}
@@ -86,7 +106,7 @@ func (s *Stream) shedCall(request []byte) (isRefused bool) {
 	}
 	isRefused, isSample := trial.handleCall(trialCall{
 		key: key, streamID: s.id,
-		isUnary: s.method.handleUnary != nil, canRetry: s.deadline.IsZero() || time.Until(s.deadline) >= minRefusalTimeout,
+		isUnary: s.method.handleUnary != nil, canRetry: s.hasTimeForRetry(),
 	})
 	if isSample {
 		c.sendTrialPing(s.id)
@@ -94,7 +114,7 @@ func (s *Stream) shedCall(request []byte) (isRefused bool) {
 	if isRefused {
 		c.server.metrics.shedCalls.Inc()
 	} else {
-		s.admittedEpoch = trial.epoch
+		s.admittedEpoch.Store(trial.epoch)
 	}
 	return isRefused
 }
@@ -104,13 +124,13 @@ func (s *Stream) MustMove() bool {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	trial := s.findTrial()
-	return trial != nil && (trial.result == hasOtherEndpoints || trial.result == isUndecided && s.admittedEpoch != trial.epoch)
+	return trial != nil && (trial.result == hasOtherEndpoints || trial.result == isUndecided && s.admittedEpoch.Load() != trial.epoch)
 }
 
 // convertOverload lets a client repeat a call elsewhere that has waited in vain. Neither error has had an effect.
 func (s *Stream) convertOverload(err error) error {
 	config := &s.connection.server.config
-	if err != nil && s.method != nil && errors.Is(err, config.OverloadError) && s.isOnTrial() {
+	if err != nil && s.method != nil && errors.Is(err, config.OverloadError) && (s.IsMovable() || s.isOnTrial()) {
 		return config.Shed.Error
 	}
 	return err

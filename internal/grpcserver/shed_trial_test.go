@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	memberstatus "github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
@@ -101,4 +102,30 @@ func TestLateRetryRevokesItsDeparture(t *testing.T) {
 		sendAttempts(trial, request, maxRefusalCount)
 	}
 	require.Equal(t, lacksOtherEndpoints, trial.result)
+}
+
+func TestOnlyCallFromBeforeSheddingIsMovable(t *testing.T) {
+	server := newTestServer(t)
+	var epoch atomic.Uint64
+	server.config.Shed = ShedConfig{GetEpoch: epoch.Load, ClientKey: "retries", Error: status.Error(codes.Unavailable, "shed")}
+	server.methods[unaryMethod].isShed = true
+	var isMovable atomic.Bool
+	server.handleUnary = func(ctx context.Context, _ mem.BufferSlice) (any, error) {
+		epoch.Store(1)
+		isMovable.Store(memberstatus.MustMove(ctx) && memberstatus.MustMove(GetStream(ctx)))
+		return wrapBytes(nil), nil
+	}
+	connection, err := grpc.NewClient(server.getAddress(t), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
+	sendUntilServed := func(ctx context.Context) (wasMovable bool) {
+		for connection.Invoke(ctx, unaryMethod, wrapBytes(nil), new(mem.BufferSlice), grpc.ForceCodecV2(wire.Codec{})) != nil {
+			require.NoError(t, ctx.Err())
+		}
+		return isMovable.Load()
+	}
+	retrying := metadata.AppendToOutgoingContext(t.Context(), "retries", "true")
+	require.True(t, sendUntilServed(retrying))
+	require.False(t, sendUntilServed(retrying), "its retries have returned")
+	require.False(t, sendUntilServed(t.Context()))
 }

@@ -12,6 +12,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	memberstatus "github.com/voskar-cloud/revstore/internal/status"
 )
 
 var (
@@ -35,6 +37,8 @@ type Stream struct {
 	readable, writable chan struct{}
 	// isCancelled is a copy of isFinished for Err.
 	isCancelled atomic.Bool
+	// admittedEpoch is the result of ShedConfig.GetEpoch under which the call was not refused, or zero.
+	admittedEpoch atomic.Uint64
 
 	// The connection's mutex guards the fields below.
 
@@ -48,8 +52,6 @@ type Stream struct {
 	// isFinished is set once the call accepts no more messages, and isClosed once it will send no more frames.
 	isFinished, isClosed bool
 	transferredBytes     int
-	// admittedEpoch is the result of ShedConfig.GetEpoch under which the call was not refused, or zero.
-	admittedEpoch uint64
 	// ctx is created at its first use.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -58,7 +60,7 @@ type Stream struct {
 	unreadState
 }
 
-type streamKey struct{}
+type streamKey = memberstatus.MovableCallKey
 
 // GetStream returns the call to which ctx belongs.
 func GetStream(ctx context.Context) *Stream { return ctx.Value(streamKey{}).(*Stream) }

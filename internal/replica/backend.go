@@ -134,7 +134,7 @@ func (r *Replica) WaitForReadIndex(ctx context.Context) error {
 		defer cancel()
 	}
 	_, err := awaitResult(ctx, func(callback func(any, error)) {
-		r.node.RequestReadBarrier(func(err error) { callback(nil, err) })
+		r.node.RequestReadBarrier(ctx, func(err error) { callback(nil, err) })
 	})
 	return err
 }

@@ -38,7 +38,7 @@ func (r *Replica) advanceStartup() {
 	}
 	r.supervisor.isProposing.Store(true)
 	if state.isAnnounced {
-		r.node.RequestReadBarrier(finishRequest)
+		r.node.RequestReadBarrier(nil, finishRequest)
 		return
 	}
 	member := membership.Member{ID: r.config.MemberID, Name: r.config.Name, ClientURLs: r.config.ClientURLs}

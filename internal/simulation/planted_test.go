@@ -299,7 +299,7 @@ var scriptedBugs = []plantedBug{
 	}, "a write stalled"},
 	{"SlowLeaderIsReplaced", []edit{{"consensus/outlier.go", "n.takeOverLeadership()", ""}}, "still leads"},
 	{"SheddingLeavesServingMajority", []edit{
-		{"consensus/outlier/judge.go", " && len(availableIDs) >= j.getMajority()", ""},
+		{"consensus/outlier/judge.go", " && canShed", ""},
 	}, "shed their clients"},
 	{"PauseOfAllMembersKeepsLeader", []edit{
 		{"consensus/election/detector.go", "d.contactTime = min(now, d.contactTime+delay)", ""},

@@ -90,7 +90,7 @@ func (p *process) newSubscriber() *mirrortest.Subscriber {
 		isConfirmed := false
 		var requestBarrier func()
 		requestBarrier = func() {
-			p.replica.GetConsensus().RequestReadBarrier(func(err error) {
+			p.replica.GetConsensus().RequestReadBarrier(nil, func(err error) {
 				isConfirmed = err == nil
 				if !isConfirmed {
 					p.schedule(barrierRetryDelay, requestBarrier)

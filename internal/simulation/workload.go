@@ -227,7 +227,7 @@ func (w *workload) deleteKey(p *process, key string) {
 // readCurrent is a linearizable read of every key. It calls onSuccess, unless that is nil.
 func (w *workload) readCurrent(p *process, onSuccess func()) {
 	minRevision := w.cluster.history.observedRevision
-	p.replica.GetConsensus().RequestReadBarrier(func(err error) {
+	p.replica.GetConsensus().RequestReadBarrier(nil, func(err error) {
 		if err != nil {
 			return
 		}

@@ -88,8 +88,9 @@ type Judge struct {
 	peers  map[uint64]*peer
 	report Report
 
-	pauses, syncs, applies window
-	slotEndTime            time.Duration
+	pauses, syncs, applies, commitLags window
+	commitLag                          commitLag
+	slotEndTime                        time.Duration
 	// cpuSamples is a ring with the readings at the ends of the last slots, of which there have been endedSlotCount.
 	cpuSamples     [recentSlotCount]cpuSample
 	endedSlotCount int
@@ -101,7 +102,11 @@ type Judge struct {
 	probeTime         time.Duration
 
 	// Probes up to discardTime give no round trip.
-	discardTime time.Duration
+	discardTime, leaderChangeTime time.Duration
+
+	// This member is suspect since suspicionTime, unless that is zero: until probationEndTime, and while its commit lag
+	// exceeds suspectLag. That is zero if it would not shed its clients.
+	suspicionTime, probationEndTime, suspectLag time.Duration
 
 	// normalTime is the last evaluation at which this member's delay was not above the threshold.
 	normalTime time.Duration
@@ -134,6 +139,10 @@ func (j *Judge) RecordTick(tick Tick) (isProbeDue bool) {
 		j.awaitedIndex, j.awaitedTime = tick.CommitIndex, tick.Now
 	}
 	j.applies.addSample(tick.Now - j.awaitedTime)
+	j.report.CommitIndex = tick.CommitIndex
+	lag := j.commitLag.updateLag(tick.Now, tick.CommitIndex, j.getMajorityCommitIndex())
+	j.commitLags.addSample(lag)
+	j.updateSuspicion(lag)
 	isSlotOver := tick.Now >= j.slotEndTime
 	if isSlotOver {
 		j.endSlot()
@@ -150,6 +159,7 @@ func (j *Judge) endSlot() {
 	j.pauses.endSlot()
 	j.syncs.endSlot()
 	j.applies.endSlot()
+	j.commitLags.endSlot()
 	for _, observed := range j.peers {
 		observed.endSlot(j.now)
 	}
@@ -175,6 +185,9 @@ func (j *Judge) Evaluate(member Member) (mustCampaign bool) {
 	if j.member.LeaderID == j.config.MemberID && member.LeaderID != j.config.MemberID {
 		j.discardRoundTrips()
 	}
+	if j.member.LeaderID != member.LeaderID {
+		j.leaderChangeTime = j.now
+	}
 	j.member = member
 	maps.DeleteFunc(j.peers, func(id uint64, _ *peer) bool { return !slices.Contains(member.ProbedIDs, id) })
 	report := &j.report
@@ -188,15 +201,19 @@ func (j *Judge) Evaluate(member Member) (mustCampaign bool) {
 
 	availableIDs := j.listVoters(func(r *Report) bool { return r.IsServing && r.Cause == CauseNone })
 	availableIDs = slices.DeleteFunc(availableIDs, func(id uint64) bool { return id == j.config.MemberID })
-	shedsClients := j.cause != CauseNone && len(availableIDs) >= j.getMajority()
+	canShed := len(availableIDs) >= j.getMajority()
+	if !canShed {
+		j.suspectLag = 0
+	}
+	shedsClients := j.cause != CauseNone && canShed
 	if shedsClients != j.verdict.ShedsClients || !slices.Equal(availableIDs, j.availableIDs) {
 		j.verdict.Epoch++
 	}
 	j.availableIDs, j.verdict.Cause, j.verdict.ShedsClients = availableIDs, j.cause, shedsClients
-	if j.cause == CauseNone && j.isAccused(j.config.MemberID) {
+	if j.cause == CauseNone && member.LeaderID == j.config.MemberID && j.now < j.takeover.accusationEndTime {
 		// Every other member is as slow through this one, so its clients stay.
 		j.verdict.Cause = CauseCPU
-		if j.HasFullLinks() {
+		if j.pauses.typical < minOutlierDelay {
 			j.verdict.Cause = CauseNetwork
 		}
 	}
@@ -313,8 +330,10 @@ func getThreshold(reference time.Duration) time.Duration {
 func (j *Judge) getOwnDelay() (delay time.Duration, cause Cause) {
 	var queueingDelay time.Duration
 	// If a majority waits for the leader, the lengths of its queues say little about the followers.
-	if leader := j.findPeer(j.member.LeaderID); leader != nil && !j.isAccused(j.member.LeaderID) {
-		queueingDelay = max(leader.getQueueingDelay(), leader.getProbeGap())
+	// The references need as long as the evidence to show what the log does to the links of a new leader.
+	isSettled := j.now-j.leaderChangeTime >= typicalRank*slotDuration
+	if leader := j.findPeer(j.member.LeaderID); leader != nil && isSettled && !j.isAccused(j.member.LeaderID) {
+		queueingDelay = max(leader.getQueueingDelay(), leader.getProbeGap(), j.commitLags.typical)
 	}
 	delay = max(j.pauses.typical, queueingDelay, j.applies.typical)
 	switch {
@@ -338,6 +357,10 @@ func (j *Judge) updateCause() {
 	})
 	delay, cause := j.getOwnDelay()
 	isComparable := reference > 0 && j.member.HasStarted && !j.report.IsLoaded
+	j.suspectLag = 0
+	if isComparable {
+		j.suspectLag = max(getThreshold(reference), minSuspectLag)
+	}
 	isAboveThreshold := isComparable && delay > getThreshold(reference)
 	if !isAboveThreshold {
 		j.normalTime = j.now

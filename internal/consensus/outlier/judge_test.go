@@ -14,10 +14,10 @@ const testTickInterval = 10 * time.Millisecond
 type testMember struct {
 	*Judge
 	lateness, linkDelay, syncDuration time.Duration
-	isApplyStalled                    bool
+	isApplyStalled, isLogStalled      bool
 	milliCores                        int
 	cpuTime                           time.Duration
-	appliedIndex                      uint64
+	commitIndex, appliedIndex         uint64
 }
 
 type testProbe struct {
@@ -71,11 +71,14 @@ func (c *testCluster) runFor(t *testing.T, duration time.Duration) {
 func (c *testCluster) tickMember(id uint64) {
 	m := c.members[id]
 	m.cpuTime += testTickInterval * time.Duration(m.milliCores) / 1000
+	if !m.isLogStalled {
+		m.commitIndex = c.commitIndex
+	}
 	if !m.isApplyStalled {
-		m.appliedIndex = c.commitIndex
+		m.appliedIndex = m.commitIndex
 	}
 	tick := Tick{
-		Now: c.now, Lateness: m.lateness, SyncDuration: m.syncDuration, CommitIndex: c.commitIndex, AppliedIndex: m.appliedIndex,
+		Now: c.now, Lateness: m.lateness, SyncDuration: m.syncDuration, CommitIndex: m.commitIndex, AppliedIndex: m.appliedIndex,
 	}
 	if !m.RecordTick(tick) {
 		return
@@ -168,10 +171,36 @@ func TestPathLatencyCoversRoundTripsOfWrite(t *testing.T) {
 
 func TestProbeLayout(t *testing.T) {
 	encoded := AppendProbe(nil, &Probe{Report: Report{IsCandidate: true}})
-	require.Len(t, encoded, 88)
+	require.Len(t, encoded, 96)
 	decoded, err := DecodeProbe(append(encoded, "a later field"...))
 	require.NoError(t, err)
 	require.True(t, decoded.IsCandidate)
-	_, err = DecodeProbe(encoded[:87])
+	_, err = DecodeProbe(encoded[:95])
 	require.Error(t, err)
+}
+
+// Flow control can withhold the log from a member without delaying its probes.
+func TestMemberBehindTheMajorityIsSuspectAndThenSlow(t *testing.T) {
+	c := newTestCluster(t)
+	m := c.members[2]
+	require.False(t, m.IsSuspect())
+	m.isLogStalled = true
+	c.runFor(t, 2*minSuspectLag)
+	require.True(t, m.IsSuspect())
+	c.runFor(t, 500*time.Millisecond)
+	require.Equal(t, CauseNetwork, m.GetVerdict().Cause)
+	require.False(t, m.IsSuspect())
+}
+
+func TestMembersThatAreEquallyBehindAreNotSuspect(t *testing.T) {
+	c := newTestCluster(t)
+	for _, id := range testIDs[2:] {
+		c.members[id].isLogStalled = true
+	}
+	for range 20 {
+		c.runFor(t, minSuspectLag)
+		for _, m := range c.members {
+			require.False(t, m.IsSuspect() || m.GetVerdict().ShedsClients)
+		}
+	}
 }

@@ -68,6 +68,7 @@ type Report struct {
 	// FindsLeaderSlow reports that some voter would be a much faster leader. With SupportsTakeover that voter may
 	// campaign, and with IsCandidate this member is such a voter.
 	FindsLeaderSlow, SupportsTakeover, IsCandidate bool
+	CommitIndex                                    uint64
 }
 
 // AppendProbe appends the encoding of probe to buffer.

@@ -45,6 +45,11 @@ func (j *Judge) isAccused(id uint64) bool {
 	return len(accuserIDs) >= j.getMajority()
 }
 
+// ExpectsTakeover reports that this member supports a takeover, or that a majority finds it a slow leader.
+func (j *Judge) ExpectsTakeover() bool {
+	return j.report.SupportsTakeover || j.isAccused(j.config.MemberID) && j.takeover.formerLeaderID == 0
+}
+
 // HasFullLinks reports whether a majority finds this member a slow leader, and pauses do not explain that.
 func (j *Judge) HasFullLinks() bool {
 	return j.isAccused(j.config.MemberID) && j.pauses.typical < minOutlierDelay

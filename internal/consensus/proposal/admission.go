@@ -17,8 +17,9 @@ type admissionState struct {
 	// ordinary and urgentCount cover the incomplete proposals.
 	ordinary    admission.QueueState
 	urgentCount int
-	// No proposal up to releasedSequence waits for the window.
-	releasedSequence uint64
+	// No proposal up to releasedSequence waits for the window. Neither does a small one up to releasedSmallSequence, or
+	// another one up to refusedLargeSequence.
+	releasedSequence, releasedSmallSequence, refusedLargeSequence uint64
 }
 
 // admitProposal reports whether the queue accepts proposed, and counts it if so.
@@ -37,7 +38,10 @@ func (q *Queue) admitProposal(now time.Duration, proposed *Proposal) (charge adm
 		q.ordinary.PendingCount++
 		q.ordinary.ReleasedCount++
 		q.ordinary.ReleasedBytes += proposed.CommandBytes
-	case !proposed.IsUrgent && q.controller.AdmitForeground(now, q.ordinary, hasMemory):
+	case proposed.IsUrgent:
+		return charge, false
+	case isSmallWrite(proposed) && q.controller.AdmitSmallWrite(q.ordinary, hasMemory),
+		q.controller.AdmitForeground(now, q.ordinary, hasMemory):
 		q.ordinary.PendingCount++
 	default:
 		return charge, false
@@ -47,34 +51,62 @@ func (q *Queue) admitProposal(now time.Duration, proposed *Proposal) (charge adm
 	return charge, true
 }
 
-// refuseExcessProposals refuses the oldest held proposals while the queue exceeds its limit. They accumulate until an
-// overload is detected, and would be its slowest writes.
-func (q *Queue) refuseExcessProposals() {
-	if !q.controller.HasExcess(q.ordinary) {
-		return
-	}
-	for q.controller.HasExcess(q.ordinary) {
-		q.releasedSequence++
-		pending := q.findIncomplete(q.releasedSequence)
-		if pending != nil && pending.isHeld {
-			q.takeCallback(pending)(nil, request.ErrOverloaded)
-			q.controller.RecordDrop()
+func isSmallWrite(proposed *Proposal) bool { return proposed.CommandBytes < admission.SmallWriteBytes }
+
+// takeNextHeld advances cursor to the next proposal that waits for the window and matches, and returns that or nil.
+func (q *Queue) takeNextHeld(cursor *uint64, matches func(*Proposal) bool) *pendingProposal {
+	for *cursor = max(*cursor, q.releasedSequence); *cursor < q.lastSequence; {
+		*cursor++
+		if pending := q.findIncomplete(*cursor); pending != nil && pending.isHeld && matches(&pending.Proposal) {
+			return pending
 		}
 	}
-	q.recordFailures()
+	return nil
 }
 
-// releaseProposals passes the oldest held proposals to SendForwards, while the window has space.
-func (q *Queue) releaseProposals() {
-	for q.releasedSequence < q.lastSequence && q.controller.HasWindowSpace(q.ordinary) {
-		q.releasedSequence++
-		pending := q.findIncomplete(q.releasedSequence)
-		if pending != nil && pending.isHeld {
-			pending.isHeld = false
-			q.ordinary.ReleasedCount++
-			q.ordinary.ReleasedBytes += pending.CommandBytes
-			q.markUnsent(pending)
+func matchAll(*Proposal) bool { return true }
+
+// refuseExcessProposals refuses the oldest held proposals while the queue exceeds its limit. They accumulate until an
+// overload is detected, and would be its slowest writes. Small ones are spared while large ones fill the queue.
+func (q *Queue) refuseExcessProposals() {
+	hasRefused := false
+	for q.controller.HasExcess(q.ordinary) {
+		cursor, matches := &q.releasedSequence, matchAll
+		if q.controller.IsMostlyLarge() {
+			cursor, matches = &q.refusedLargeSequence, func(held *Proposal) bool { return !isSmallWrite(held) }
 		}
+		pending := q.takeNextHeld(cursor, matches)
+		if pending == nil {
+			break
+		}
+		q.takeCallback(pending)(nil, request.ErrOverloaded)
+		q.controller.RecordDrop()
+		hasRefused = true
+	}
+	if hasRefused {
+		q.recordFailures()
+	}
+}
+
+// releaseProposals passes the oldest held proposals to SendForwards, while the window has space. Small ones go first
+// while large ones fill the queue.
+func (q *Queue) releaseProposals() {
+	if q.controller.IsMostlyLarge() {
+		q.releaseMatching(&q.releasedSmallSequence, isSmallWrite)
+	}
+	q.releaseMatching(&q.releasedSequence, matchAll)
+}
+
+func (q *Queue) releaseMatching(cursor *uint64, matches func(*Proposal) bool) {
+	for q.controller.HasWindowSpace(q.ordinary) {
+		pending := q.takeNextHeld(cursor, matches)
+		if pending == nil {
+			return
+		}
+		pending.isHeld = false
+		q.ordinary.ReleasedCount++
+		q.ordinary.ReleasedBytes += pending.CommandBytes
+		q.markUnsent(pending)
 	}
 }
 

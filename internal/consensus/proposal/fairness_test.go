@@ -100,7 +100,8 @@ func TestSmallWritesBypassLargeOnesOfTheSameClient(t *testing.T) {
 		require.Zero(t, fillQueue(queue, large))
 		require.True(t, queue.controller.IsExemptFromEarlyRefusal(client))
 	}
-	require.Less(t, fillQueue(queue, small), fairnessWindowCount)
+	fillQueue(queue, small)
+	require.Less(t, len(sendForwards(queue, 0)), fairnessWindowCount)
 	require.NoError(t, queue.AddProposal(0, newClientProposal(700, false)), "small writes leave room for other clients")
 	require.NoError(t, queue.CheckInvariants())
 }
@@ -140,4 +141,40 @@ func TestSmallWritesBypassFewerLargeOnes(t *testing.T) {
 	})
 	require.NoError(t, queue.AddProposal(0, small))
 	require.Contains(t, sendForwards(queue, 0), queue.lastSequence)
+}
+
+func TestSmallWritesBeyondTheBypassAreReleasedFirstAndRefusedLast(t *testing.T) {
+	queue, large := newFairnessQueue(), newClientProposal(10<<10, false)
+	small := large
+	small.CommandBytes, small.Callback = 700, func(_ any, err error) { require.NoError(t, err) }
+	fillQueue(queue, large)
+	sentSequences, firstSmallSequence := sendForwards(queue, 0), queue.lastSequence+1
+	const smallCount = 4 * fairnessWindowCount
+	for range smallCount {
+		require.NoError(t, queue.AddProposal(0, small))
+	}
+	for sentCount := 0; sentCount < smallCount; sentSequences = sentSequences[1:] {
+		for _, sequence := range sendForwards(queue, 0) {
+			require.GreaterOrEqual(t, sequence, firstSmallSequence)
+			sentSequences, sentCount = append(sentSequences, sequence), sentCount+1
+		}
+		queue.CompleteProposals(0, []Result{{Sequence: sentSequences[0]}})
+		require.NoError(t, queue.CheckInvariants())
+	}
+}
+
+func TestSmallWritesAreDecodedWhileLargeOnesWaitInSockets(t *testing.T) {
+	queue, large, small := newFairnessQueue(), newClientProposal(10<<10, false), newClientProposal(700, false)
+	for range 100 {
+		for _, proposed := range []Proposal{large, small} {
+			require.NoError(t, queue.AddProposal(0, proposed))
+			admission.GetClient(proposed.Caller).HasInputBacklog.Store(true)
+			queue.CompleteProposals(0, []Result{{Sequence: sendForwards(queue, 0)[0]}})
+		}
+	}
+	queue.controller.SetUnreadCount(1_000_000)
+	for range 1000 {
+		require.True(t, queue.controller.IsExemptFromEarlyRefusal(admission.GetClient(small.Caller)))
+		require.False(t, queue.controller.IsExemptFromEarlyRefusal(admission.GetClient(large.Caller)))
+	}
 }

@@ -92,6 +92,7 @@ type Queue struct {
 	forwardTime  time.Duration
 	// The leader keeps the order of the small ordinary proposals, and that of the large ones.
 	lastSmall, lastLarge appliedProposal
+	isPaused             bool
 }
 
 // appliedProposal describes the proposal of one class that was applied last.
@@ -181,16 +182,19 @@ func (q *Queue) SendForwards(now time.Duration, term, lastIndex uint64, send fun
 		return
 	}
 	q.forwardIndex, q.forwardTime = lastIndex, now
-	sizeBytes := 0
+	sizeBytes, pausedCount := 0, 0
 	for index, sequence := range q.unsentSequences {
-		pending := q.findIncomplete(sequence)
-		if pending != nil {
-			pending.isUnsent = false
-		}
-		if pending != nil && (pending.sentTerm == 0 || pending.sentTerm == term) {
-			pending.sentTerm, pending.sentTime = term, now
+		switch pending := q.findIncomplete(sequence); {
+		case pending == nil:
+		case q.isPaused && pending.sentTerm == 0 && pending.Caller != nil && !pending.IsUrgent:
+			q.unsentSequences[pausedCount] = sequence
+			pausedCount++
+		case pending.sentTerm == 0 || pending.sentTerm == term:
+			pending.isUnsent, pending.sentTerm, pending.sentTime = false, term, now
 			q.records = append(q.records, pending.Record)
 			sizeBytes += pending.GetEncodedBytes()
+		default:
+			pending.isUnsent = false
 		}
 		if len(q.records) > 0 && (sizeBytes >= maxForwardBytes || index == len(q.unsentSequences)-1) {
 			send(Forward{Term: term, MinSequence: q.pending[0].Sequence, Records: q.records})
@@ -198,7 +202,20 @@ func (q *Queue) SendForwards(now time.Duration, term, lastIndex uint64, send fun
 			q.records, sizeBytes = q.records[:0], 0
 		}
 	}
-	q.unsentSequences = q.unsentSequences[:0]
+	q.unsentSequences = q.unsentSequences[:pausedCount]
+}
+
+// SetPaused sets whether SendForwards keeps the clients' ordinary proposals that cannot commit yet.
+func (q *Queue) SetPaused(isPaused bool) { q.isPaused = isPaused }
+
+// RefuseMovableProposals fails the proposals that cannot commit and whose callers must move, and returns their number.
+func (q *Queue) RefuseMovableProposals() (failedCount int) {
+	return q.failMatching(func(pending *pendingProposal) error {
+		if pending.sentTerm == 0 && status.MustMove(pending.Caller) {
+			return request.ErrOverloaded
+		}
+		return nil
+	})
 }
 
 // dropCancelledProposals fails the proposals that are due to be sent or resent and have lost their caller, and reports whether

@@ -11,6 +11,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/consensus/election"
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/consensus/request"
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 )
 
 type read struct {
+	// caller may be nil.
+	caller    status.Caller
 	callback  func(error)
 	startTime time.Duration
 	// firstRound is the number of the first round that the read has joined since the leader last changed, at joinTime.
@@ -61,11 +64,11 @@ func NewQueue(config election.Config, processID uint64) *Queue {
 }
 
 // AddRead queues a read whose callback will be called exactly once, or returns request.ErrOverloaded.
-func (q *Queue) AddRead(now time.Duration, callback func(error)) error {
+func (q *Queue) AddRead(now time.Duration, caller status.Caller, callback func(error)) error {
 	if len(q.waiting)+len(q.inRound)+len(q.confirmed) >= maxPendingReadCount {
 		return request.ErrOverloaded
 	}
-	q.waiting = append(q.waiting, &read{callback: callback, startTime: now})
+	q.waiting = append(q.waiting, &read{caller: caller, callback: callback, startTime: now})
 	return nil
 }
 
@@ -156,6 +159,16 @@ func (q *Queue) failMatching(getError func(*read) error) {
 
 // FailAll completes every read with err.
 func (q *Queue) FailAll(err error) { q.failMatching(func(*read) error { return err }) }
+
+// RefuseMovableReads fails the reads whose callers must move to another member.
+func (q *Queue) RefuseMovableReads() {
+	q.failMatching(func(pending *read) error {
+		if status.MustMoveRead(pending.caller) {
+			return request.ErrOverloaded
+		}
+		return nil
+	})
+}
 
 // CheckTimeouts repeats a round without an answer, and fails the reads that have waited too long.
 func (q *Queue) CheckTimeouts(now time.Duration, isLeaderOverdue bool) {

@@ -1,6 +1,7 @@
 package readindex
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -9,11 +10,13 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/consensus/election"
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
+	"github.com/voskar-cloud/revstore/internal/consensus/request"
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 // confirmRead runs a round of one read, which the leader of required.Term answers with required.Index.
 func confirmRead(t *testing.T, queue *Queue, required logentry.Position, callback func(error)) {
-	require.NoError(t, queue.AddRead(0, callback))
+	require.NoError(t, queue.AddRead(0, nil, callback))
 	queue.ConfirmRound(0, required.Term, raft.ReadState{Index: required.Index, RequestCtx: queue.StartRound(0)})
 }
 
@@ -60,14 +63,14 @@ func TestLateAnswerConfirmsOnlyReadsThatPrecededItsRound(t *testing.T) {
 	for index := range 4 {
 		now := time.Duration(index) * time.Second
 		queue.CheckTimeouts(now, false)
-		require.NoError(t, queue.AddRead(now, func(err error) {
+		require.NoError(t, queue.AddRead(now, nil, func(err error) {
 			require.NoError(t, err)
 			completed = append(completed, index)
 		}))
 		roundContexts = append(roundContexts, queue.StartRound(now))
 	}
 	otherProcess := NewQueue(election.Config{}, 8)
-	require.NoError(t, otherProcess.AddRead(0, nil))
+	require.NoError(t, otherProcess.AddRead(0, nil, nil))
 	queue.ConfirmRound(0, 0, raft.ReadState{RequestCtx: otherProcess.StartRound(0)})
 	require.Empty(t, completed)
 	for _, round := range []int{1, 0, 1} {
@@ -93,7 +96,7 @@ func TestRoundsArePipelinedUpToLimit(t *testing.T) {
 			queue.ConfirmRound(now, 0, raft.ReadState{RequestCtx: answers[now]})
 		}
 		startTime := now
-		require.NoError(t, queue.AddRead(now, func(error) {
+		require.NoError(t, queue.AddRead(now, nil, func(error) {
 			if startTime > 2*roundTrip {
 				maxLatency = max(maxLatency, now-startTime)
 			}
@@ -102,8 +105,26 @@ func TestRoundsArePipelinedUpToLimit(t *testing.T) {
 	}
 	require.InDelta(t, roundTrip, maxLatency, float64(roundTrip/roundsPerRoundTrip))
 	for ; now < 2*time.Second; now += time.Millisecond {
-		require.NoError(t, queue.AddRead(now, nil))
+		require.NoError(t, queue.AddRead(now, nil, nil))
 		queue.StartRound(now)
 	}
 	require.EqualValues(t, maxUnansweredCount, queue.roundCount-queue.answeredRound)
+}
+
+type movableCall struct{}
+
+func (movableCall) IsMovable() bool { return true }
+
+func TestOnlyRepeatableReadsOfMovableCallsAreMoved(t *testing.T) {
+	var queue Queue
+	movable := context.WithValue(t.Context(), status.MovableCallKey{}, movableCall{})
+	errorsByName := map[string]error{}
+	for name, caller := range map[string]status.Caller{
+		"server": nil, "other client": status.WithRepeatableRead(t.Context()),
+		"after a write": movable, "repeatable": status.WithRepeatableRead(movable),
+	} {
+		require.NoError(t, queue.AddRead(0, caller, func(err error) { errorsByName[name] = err }))
+	}
+	queue.RefuseMovableReads()
+	require.Equal(t, map[string]error{"repeatable": request.ErrOverloaded}, errorsByName)
 }
