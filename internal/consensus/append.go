@@ -149,6 +149,9 @@ func (n *Node) finishAppend(work appendWork) {
 			// as a late vote, and can wait for an earlier one.
 			n.election.PostponeCampaign(n.now + min(2*max(n.now-queue.busySince, n.election.GetVoteDelay()), request.Timeout))
 			queue.voteTime = n.now
+			if vote != n.id {
+				n.election.RecordCandidateContact(n.now)
+			}
 		}
 		queue.durableTerm, queue.durableVote, queue.durableCommit = term, vote, write.hardState.GetCommit()
 		if len(write.entries) > 0 {

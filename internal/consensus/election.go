@@ -27,6 +27,8 @@ func (n *Node) HandlePartialMessage(from uint64) {
 		switch {
 		case n.leadership != nil:
 			n.recordTransmission(from)
+		case n.leaderID == raft.None && from == n.vote && n.election.IsVotePending(n.now):
+			n.election.RecordCandidateContact(n.now)
 		case from == n.leaderID:
 			n.detector.RecordContact(n.now, n.term)
 			if n.contacts.HasHeard(from) && min(n.getSilence(from), n.now-n.receivingNoticeTime) >= n.config.HeartbeatInterval {

@@ -119,7 +119,7 @@ func (n *Node) checkHeartbeat(heartbeat *raftpb.Message) bool {
 // Invariants: a pre-vote for term T is granted only from term T-1, so no campaign is more than one term ahead of a
 // quorum. No vote goes to a log below the rejoin floor.
 func (n *Node) checkVoteRequest(request *raftpb.Message) bool {
-	isVotePending := !n.isVoteDurable() || n.vote != n.id && n.election.IsVotePending(n.now, n.appends.voteTime)
+	isVotePending := !n.isVoteDurable() || n.election.IsVotePending(n.now)
 	if request.GetType() == raftpb.MsgPreVote && n.vote != raft.None && isVotePending {
 		// The grant would start a campaign against the one that the vote completes.
 		return false

@@ -38,6 +38,7 @@ type Timer struct {
 	voteDelay time.Duration
 	// roundTrip is the argument of SetRoundTrip.
 	roundTrip   time.Duration
+	voteEndTime time.Duration
 	isReluctant bool
 }
 
@@ -54,15 +55,22 @@ func (t *Timer) SetRoundTrip(roundTrip time.Duration) {
 	t.roundTrip = min(roundTrip, t.config.ElectionTimeout)
 }
 
-// IsVotePending reports whether the campaign for which this member voted at voteTime may be about to succeed.
-func (t *Timer) IsVotePending(now, voteTime time.Duration) bool { return now-voteTime < t.roundTrip }
+// RecordCandidateContact records a vote for another member, or a part of a message from that member. A campaign of a
+// third gets no support for about as long as this member would delay its own.
+func (t *Timer) RecordCandidateContact(now time.Duration) {
+	t.voteEndTime = now + max(t.roundTrip, 3*t.config.ElectionTimeout/16)
+	t.campaignTime = max(t.campaignTime, t.voteEndTime)
+}
+
+// IsVotePending reports whether the campaign for which this member has voted may be about to succeed.
+func (t *Timer) IsVotePending(now time.Duration) bool { return now < t.voteEndTime }
 
 // SetLeader records a change of the leader. leaderID is zero if it was lost. voterIDs is sorted.
 func (t *Timer) SetLeader(now time.Duration, leaderID uint64, voterIDs []uint64) {
 	previousLeaderID := t.leaderID
 	t.leaderID = leaderID
 	if leaderID != 0 {
-		t.backoff, t.campaignTime, t.voteDelay = 0, 0, 0
+		t.backoff, t.campaignTime, t.voteDelay, t.voteEndTime = 0, 0, 0, 0
 		return
 	}
 	t.leaderlessSince = now
