@@ -52,6 +52,7 @@ spec:
             - --cacert=/etc/rewind/store/ca.crt
             - --cert=/etc/rewind/store/client.crt
             - --key=/etc/rewind/store/client.key
+          env: [{name: GOMEMLIMIT, value: 1500MiB}]
           ports: [{name: https, containerPort: 8443}]
           readinessProbe: {httpGet: {path: /readyz, port: https, scheme: HTTPS}}
           livenessProbe: {httpGet: {path: /livez, port: https, scheme: HTTPS}}

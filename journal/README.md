@@ -119,6 +119,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [archive](archive.md): The archive: a base, and then events.
 - [fleet-tools](fleet-tools.md): Releases, `revctl doctor` and `revctl kubeadm`.
 - [kubectl-rewind](kubectl-rewind.md): Rewinding with namespaced RBAC, on a filtered view of the store.
+- [kubectl-rewind-check](kubectl-rewind-check.md): What an independent tester tried on it.
 - [cancel-deletion](cancel-deletion.md): Keeping objects whose deletion is stuck.
 - [revert](revert.md): Reverting one change, or one Helm operation, by a merge of three versions.
 - [rewind-planner](rewind-planner.md): Planning rewinds by rules on a graph of incarnations.

@@ -146,8 +146,9 @@ func (p *Permissions) CanRestore(request *historypb.RestoreRequest) bool {
 		return p.CanWrite(request.Key, request.RangeEnd, true)
 	}
 	for _, write := range request.GetWrites().Writes {
+		isGuard := write.GetAction() == nil || write.GetRangeGuard() != nil
 		isAllowed := p.CanRead(write.Key, write.GetRangeGuard().GetRangeEnd()) &&
-			(write.GetRangeGuard() != nil || p.CanWrite(write.Key, nil, false))
+			(isGuard || p.CanWrite(write.Key, nil, false))
 		if !isAllowed {
 			return false
 		}

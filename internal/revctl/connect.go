@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,6 +16,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -38,6 +40,8 @@ type connectionOptions struct {
 	isWithoutQuorum bool
 	// tlsConfig is loaded from tls by openConnection. It is nil without certificate flags.
 	tlsConfig *tls.Config
+	// lastDenial describes the keys of the last request that lacked a permission. It is nil without one.
+	lastDenial atomic.Pointer[string]
 }
 
 // listEndpoints returns --endpoints without spaces and empty elements.
@@ -86,7 +90,8 @@ func (o *connectionOptions) loadCertificates() (err error) {
 func (o *connectionOptions) dialEndpoints(ctx context.Context, endpoints []string) (*client.Client, *pb.StatusResponse, error) {
 	connection, err := client.New(clientv3.Config{
 		Endpoints: endpoints, TLS: o.tlsConfig, Logger: zap.NewNop(),
-		DialOptions:       (&upstream.TokenSource{Login: o.login}).BuildDialOptions(),
+		DialOptions: append((&upstream.TokenSource{Login: o.login}).BuildDialOptions(),
+			grpc.WithChainUnaryInterceptor(o.recordDenial)),
 		DialKeepAliveTime: pingInterval, DialKeepAliveTimeout: pingInterval,
 	})
 	if err != nil {
@@ -164,7 +169,12 @@ func (a *app) explainError(ctx context.Context, err error) string {
 	case ctx.Err() != nil:
 		return "interrupted"
 	case !strings.HasPrefix(message, "cannot connect") && describeLoginError(err) != "":
+		if keys := a.connection.lastDenial.Load(); keys != nil && errors.Is(err, rpctypes.ErrPermissionDenied) {
+			message += *keys
+		}
 		return message + describeLoginError(err)
+	case a.gateway != nil && errors.Is(err, context.DeadlineExceeded):
+		return message
 	case isGap:
 		return strings.Replace(message, gapErr.Error(), gapErr.Gap.DescribeBounds(formatTime), 1)
 	case errors.Is(err, client.ErrUnsupported):

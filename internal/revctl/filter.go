@@ -68,12 +68,17 @@ func (a *app) resolveTarget(ctx context.Context, flags targetFlags, arguments []
 	}
 	if errors.Is(err, rpctypes.ErrPermissionDenied) { // A tenant's restore has written only to its target or API server.
 		ownKeys := client.SelectPrefix(a.store.Prefix)
-		if selected.isRawKey {
+		if selected.isRawKey || selected.IsSingleKey() && !selected.ref.HasContent() {
 			ownKeys = selected.Keys
 		} else if selected.Keys == client.SelectPrefix("") {
 			selected.Keys = ownKeys
 		}
 		err = a.addWrittenKeys(ctx, &selected.filter, ownKeys, flags.writtenRevisions)
+	}
+	// The plugin's list of all keys omits an object that the user may get, but not list.
+	if err == nil && a.gateway != nil && flags.writtenRevisions != "" && selected.IsSingleKey() &&
+		!selected.filter.OnlyKeys[selected.Keys.Key] {
+		err = a.addWrittenKeys(ctx, &selected.filter, selected.Keys, flags.writtenRevisions)
 	}
 	return selected, err
 }

@@ -1,11 +1,16 @@
 package revctl
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"strings"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/term"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
@@ -29,6 +34,40 @@ func (a *app) completeLogin(login *upstream.Login, flagName string) error {
 	password, err := term.ReadPassword(int(os.Stdin.Fd()))
 	login.Password = string(password)
 	return err
+}
+
+// recordDenial sets lastDenial. clientv3 recognizes an error by its text, which must not change.
+func (o *connectionOptions) recordDenial(
+	ctx context.Context,
+	method string,
+	request, response any,
+	connection *grpc.ClientConn,
+	invoke grpc.UnaryInvoker,
+	options ...grpc.CallOption,
+) error {
+	err := invoke(ctx, method, request, response, connection, options...)
+	if status.Code(err) == codes.PermissionDenied {
+		o.lastDenial.Store(new(describeReadKeys(request)))
+	}
+	return err
+}
+
+// describeReadKeys returns "" unless request reads one key or range.
+func describeReadKeys(request any) string {
+	if txn, isTxn := request.(*pb.TxnRequest); isTxn && len(txn.GetSuccess()) == 1 {
+		request = txn.GetSuccess()[0].GetRequestRange()
+	}
+	keys, hasKeys := request.(interface {
+		GetKey() []byte
+		GetRangeEnd() []byte
+	})
+	switch {
+	case !hasKeys || len(keys.GetKey()) == 0:
+		return ""
+	case len(keys.GetRangeEnd()) == 0:
+		return fmt.Sprintf(" for the key %q", keys.GetKey())
+	}
+	return fmt.Sprintf(" for the keys from %q to %q", keys.GetKey(), keys.GetRangeEnd())
 }
 
 // describeLoginError returns the remedy for a denial, or "".

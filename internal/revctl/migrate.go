@@ -52,7 +52,7 @@ func (a *app) newMigrateCommand() *cobra.Command {
 				return err
 			},
 			RunE: a.runConnected(func(ctx context.Context, _ []string) error {
-				err := a.configureMigrator(ctx, &migrator, source)
+				err := a.configureMigrator(ctx, &migrator, &source)
 				if err == nil {
 					err = run(ctx)
 				}
@@ -75,7 +75,7 @@ func (a *app) newMigrateCommand() *cobra.Command {
 }
 
 // configureMigrator completes source with the global flags, and checks that etcd answers.
-func (a *app) configureMigrator(ctx context.Context, migrator *migrate.Migrator, source connectionOptions) error {
+func (a *app) configureMigrator(ctx context.Context, migrator *migrate.Migrator, source *connectionOptions) error {
 	source.dialTimeout, source.tls.InsecureSkipVerify = a.connection.dialTimeout, a.connection.tls.InsecureSkipVerify
 	source.tls.TrustedCAFile = cmp.Or(source.tls.TrustedCAFile, a.connection.tls.TrustedCAFile)
 	if source.tls.Empty() {

@@ -266,9 +266,6 @@ func (a *app) printRetryNote(options restoreOptions, writtenCount int, err error
 		a.printNote("With --in-batches, the same command writes the plan in several batches, and can be repeated if it is interrupted.")
 	case writtenCount == 0 && (errors.Is(err, client.ErrConflict) || errors.Is(err, rpctypes.ErrCompacted) || status.Code(err) == codes.FailedPrecondition):
 	case options.isSuspended:
-	case a.gateway != nil:
-		a.printNote("The writes may be incomplete, and \"%s changes\" lists them. "+
-			"The same command with --skip-conflicts plans the remainder.", pluginName)
 	case options.isRevert:
 		a.printNote("The revert may be incomplete. The same command plans and writes the remainder.")
 	case options.request.Undelete:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
@@ -85,7 +86,8 @@ func (a *app) resolveScope(ctx context.Context, flags targetFlags, arguments []s
 	mayBeKey := len(arguments) == 1 && namespace == ""
 	keyTarget := newKeyTarget(arguments[0], false)
 	if mayBeKey {
-		if hasHistory, err := a.store.HasHistory(ctx, keyTarget.Selection); hasHistory || err != nil {
+		hasHistory, err := a.store.HasHistory(ctx, keyTarget.Selection)
+		if hasHistory || err != nil && !errors.Is(err, rpctypes.ErrPermissionDenied) {
 			return keyTarget, err
 		}
 	}
@@ -126,10 +128,13 @@ func (a *app) resolveSingleTarget(ctx context.Context, flags targetFlags, argume
 
 // checkEtcdPrefix fails if the target is under --etcd-prefix, and no key under that prefix exists or has existed in the window.
 func (a *app) checkEtcdPrefix(ctx context.Context, selected *target) error {
-	if !strings.HasPrefix(selected.Keys.Key, a.store.Prefix) {
+	if !strings.HasPrefix(selected.Keys.Key, a.store.Prefix) || a.gateway != nil {
 		return nil
 	}
-	if hasKeys, err := a.store.HasHistory(ctx, newKeyTarget(a.store.Prefix, true).Selection); hasKeys || err != nil {
+	hasKeys, err := a.store.HasHistory(ctx, newKeyTarget(a.store.Prefix, true).Selection)
+	if hasKeys || errors.Is(err, rpctypes.ErrPermissionDenied) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	return fmt.Errorf("no key starts with %q; check that --endpoints and --etcd-prefix match those of kube-apiserver", a.store.Prefix)

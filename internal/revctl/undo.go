@@ -22,7 +22,7 @@ import (
 func (a *app) formatUndoCommand(selected *target, options restoreOptions, report *restoreReport, skipsConflicts bool) string {
 	command := []string{"revctl"}
 	if a.gateway != nil {
-		command, selected = strings.Fields(pluginName), &target{arguments: []string{"-n", a.namespace}}
+		command = strings.Fields(pluginName)
 	}
 	a.connectionFlags.VisitAll(func(flag *pflag.Flag) {
 		if flag.Name == "endpoints" && flag.Changed {
@@ -61,9 +61,14 @@ func (a *app) formatObjectUndoCommand(selected *target, options restoreOptions, 
 	if len(applied.ListCancellations()) > 0 {
 		return formatDeletionCommand(applied)
 	}
-	scope := &target{}
-	if options.request.CopyAll {
+	scope, writes := &target{}, applied.ListSteps(kube.Action.IsWrite)
+	isRestricted := a.gateway != nil || a.connection.lastDenial.Load() != nil
+	switch {
+	// The user may be unable to list other keys than that of the target.
+	case options.request.CopyAll || isRestricted && len(writes) == 1 && writes[0].IsNamed:
 		scope = &target{isRawKey: selected.isRawKey, arguments: selected.scopeArguments}
+	case a.gateway != nil:
+		scope.arguments = []string{"-n", a.namespace}
 	}
 	return a.formatUndoCommand(scope, options, report, slices.ContainsFunc(applied.ListSteps(isCreation), (*plan.Step).NeedsFinalization))
 }

@@ -32,7 +32,10 @@ func TestKubectlRewind(t *testing.T) {
 		"ObjectPermissions": testPluginObjectPermissions, "Secrets": testPluginSecrets,
 		"ReusedNamespace": testPluginReusedNamespace, "UndeletedNamespace": testPluginUndeletedNamespace,
 		"ConcurrentChange": testPluginConcurrentChange, "Workloads": testPluginWorkloads,
-		"Escalation": testPluginEscalation,
+		"Escalation": testPluginEscalation, "Interruption": testPluginInterruption, "Mutation": testPluginMutation,
+		"UndoWithoutList": testPluginUndoWithoutList, "PruneOfOwnPermission": testPluginPruneOfOwnPermission,
+		"LeftObject": testPluginLeftObject, "ServerSideApply": testPluginServerSideApply,
+		"LargeRequests": testPluginLargeRequests,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -155,6 +158,7 @@ func testPluginOwners(plane *aggregatedPlane, admin *operator) {
 	require.Equal(user.t, user.getField("deployment/web", uidPath), user.getField("configmap/settings", ownerUIDsPath))
 	require.Equal(user.t, user.getField("configmap/settings", uidPath), user.getField("secret/password", ownerUIDsPath))
 	user.waitForOutput(podImagesQuery, "web:1 web:1")
+	user.requireFailure("kubectl rewind undelete deploy/web --yes", "that you cannot read")
 
 	// The garbage collector would extend a prune to the hidden Secret.
 	revision := admin.getRevision()
@@ -233,7 +237,7 @@ kubectl run single --image=single --overrides='{"spec": {"serviceAccountName": "
 	user.runScript("kubectl delete " + objects)
 	user.waitForOutput("kubectl get pods,replicasets,controllerrevisions -o name", "")
 
-	user.runScript("kubectl rewind undelete --yes --wait 0")
+	require.NotContains(user.t, user.runScript("kubectl rewind undelete --yes --wait 0 2>&1"), "Warning")
 	require.Equal(user.t, expected, user.runScript("kubectl get -o name "+objects))
 	user.waitForOutput(podImagesQuery, "db single web:1 web:1")
 	user.waitForOutput(formatFieldQuery("replicasets", "{.items[*].metadata.ownerReferences[*].uid}"),

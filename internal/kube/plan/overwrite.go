@@ -7,10 +7,21 @@ import (
 
 // markOverwrite sets Overwrites if the request lets the step's absent object take over the intact holder of its name.
 func (p *Planner) markOverwrite(step *Step) {
-	if p.Request.OverwriteRecreated && p.isNameTaken(step) && step.Deleted.UID != "" {
+	if p.isNameTaken(step) && step.Deleted.UID != "" {
 		holder := p.Graph.FindLive(step.Key)
-		step.Overwrites = holder.DeletionRevision == 0 && holder.UID != ""
+		step.Overwrites = holder.DeletionRevision == 0 && holder.UID != "" &&
+			(p.Request.OverwriteRecreated || p.Request.ThroughAPI && step.hasContentOf(holder.GetLastVersion()))
 	}
+}
+
+// hasContentOf reports whether holder differs from the step's source only in its identity. The API server assigns a
+// random UID, so only the content shows that an earlier command has recreated the object through it.
+func (s *Step) hasContentOf(holder *kube.Entry) bool {
+	if s.Source.GetObject() == nil || holder.GetObject() == nil {
+		return false
+	}
+	object, err := kube.ReplaceIdentity(s.Key, s.Source.Object, holder.Object)
+	return err == nil && kube.NewEntry(s.Source.KeyValue, object, nil).IsEquivalent(holder)
 }
 
 // convertOverwrite turns a step with Overwrites into the restore of the live holder. From then on, only SourceUID and
@@ -23,7 +34,7 @@ func (p *Planner) convertOverwrite(step *Step) {
 		return
 	}
 	step.Source = kube.NewEntry(step.Source.KeyValue, object, nil)
-	step.Deleted, step.Latest, step.ReplacesLive = nil, nil, true
+	step.Deleted, step.Latest, step.ReplacesLive = nil, nil, p.Request.OverwriteRecreated
 }
 
 // getFormer returns the absent incarnation of a step that IsAbsent or Overwrites.

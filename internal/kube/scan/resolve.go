@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
@@ -29,6 +30,11 @@ type Name struct {
 // Resolve returns the keys that name denotes, and their Ref.
 func (s *Store) Resolve(ctx context.Context, name Name) (kube.Selection, kube.Ref, error) {
 	resource, err := s.FindResource(ctx, name.Type)
+	plural, group, _ := strings.Cut(strings.ToLower(name.Type), ".")
+	if errors.Is(err, rpctypes.ErrPermissionDenied) && strings.Contains(group, ".") && name.Namespace != "" {
+		// PLURAL.GROUP determines the keys without the CRD.
+		resource, err = &kube.Resource{Path: group + "/" + plural, Namespaced: true}, nil
+	}
 	if err != nil {
 		return kube.Selection{}, kube.Ref{}, err
 	}
@@ -61,6 +67,9 @@ func (s *Store) FindResource(ctx context.Context, typeName string) (*kube.Resour
 	builtin := kube.FindBuiltinResource(func(resource *kube.Resource) bool { return resource.MatchesName(typeName) })
 	if builtin != nil {
 		custom, err := s.findOverridingResource(ctx, builtin, typeName)
+		if errors.Is(err, rpctypes.ErrPermissionDenied) {
+			return builtin, nil // For a user who cannot read the CRDs, none overrides it.
+		}
 		return cmp.Or(custom, builtin), err
 	}
 	custom, err := s.findCustomResource(ctx, "",

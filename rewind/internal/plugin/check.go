@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+	rbacv1 "k8s.io/api/rbac/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
@@ -34,7 +35,21 @@ func (g *Gateway) CheckPlan(ctx context.Context, planned *apply.Plan) error {
 			return err
 		}
 	}
+	g.lostOwners = planLostOwners(planned.Steps)
 	return nil
+}
+
+// hasHiddenSource reports whether the live object of step existed at sourceRevision, at which the view lacks it. The
+// forced finalization of a Namespace leaves such objects to the next one of its name.
+func hasHiddenSource(step *plan.Step, sourceRevision int64) bool {
+	return step.Rule == plan.RuleRestore && !step.IsFinal && step.SelectorService == nil && step.Live != nil &&
+		step.Live.CreateRevision <= min(sourceRevision, step.ReadRevision) &&
+		(step.Source == nil || step.Source.ModRevision > sourceRevision)
+}
+
+func grantsHistory(step *plan.Step) bool {
+	return step.Ref.Path == "rolebindings" &&
+		kube.ConvertEntry[rbacv1.RoleBinding](step.Live).RoleRef.Name == historyRole
 }
 
 func (g *Gateway) findHiddenDependencies(ctx context.Context, planned *apply.Plan) (map[*plan.Step]string, error) {
@@ -46,9 +61,18 @@ func (g *Gateway) findHiddenDependencies(ctx context.Context, planned *apply.Pla
 		case step.Ref.Namespace == "" && step.Action.IsWrite():
 			refusals[step] = kinds.AppendRevctlCommand("it is cluster-scoped", step)
 			continue
+		case hasHiddenSource(step, planned.SourceRevision):
+			refusals[step] = fmt.Sprintf("it existed at revision %d, at which you cannot read it",
+				planned.SourceRevision)
+			continue
+		case step.Action == kube.ActionDelete && grantsHistory(step):
+			refusals[step] = "without its permission, you may be unable to finish or undo the command; exclude it"
+			continue
 		case step.Action == kube.ActionDelete:
 			write.Revision = step.Live.ModRevision
 		case step.Action == kube.ActionCreate:
+		case step.Action == kube.ActionUnchanged && step.Overwrites && step.IsNamed:
+			write.Action = kube.ActionCreate // Its copy does not replace the dependents that were deleted with it.
 		case step.Action == kube.ActionSkip && step.IsAbsent() && len(step.Source.ListOwners()) > 0:
 			write.Action = kube.ActionCreate // Its owner may be hidden instead of absent.
 		case step.Action != kube.ActionUpdate || step.Ref.Path != kube.PathStatefulSets ||

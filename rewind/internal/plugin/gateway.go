@@ -12,12 +12,14 @@ import (
 	"strings"
 
 	"github.com/spf13/pflag"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	rpcstatus "google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/util/validation"
 	"k8s.io/client-go/kubernetes/scheme"
 	"k8s.io/client-go/rest"
@@ -25,16 +27,20 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/plan"
 	"github.com/voskar-cloud/revstore/internal/kube/scan"
 	"github.com/voskar-cloud/revstore/rewind/internal/protocol"
 )
+
+// historyRole is the ClusterRole of deploy/rewind-apiserver.yaml.
+const historyRole = "revstore:history-reader"
 
 // repeatedFlagNames select a cluster and a user, and hold no secret.
 var repeatedFlagNames = []string{
 	clientcmd.RecommendedConfigPathFlag,
 	clientcmd.FlagContext, clientcmd.FlagClusterName, clientcmd.FlagAuthInfoName,
 	clientcmd.FlagAPIServer, clientcmd.FlagCAFile, clientcmd.FlagCertFile, clientcmd.FlagKeyFile,
-	clientcmd.FlagImpersonate,
+	clientcmd.FlagInsecure, clientcmd.FlagTLSServerName, clientcmd.FlagImpersonate,
 }
 
 // Gateway implements revctl.Gateway.
@@ -49,6 +55,8 @@ type Gateway struct {
 	namespace string
 	// secretAccess is the answer for all Secrets of the namespace.
 	secretAccess protocol.AccessResponse
+	// lostOwners is the result of planLostOwners for the last checked plan.
+	lostOwners map[*plan.Step][]metav1.OwnerReference
 }
 
 // RegisterFlags implements revctl.Gateway.
@@ -113,7 +121,21 @@ func (g *Gateway) interceptCall(
 	_ grpc.UnaryInvoker,
 	_ ...grpc.CallOption,
 ) error {
+	if txn, isTxn := request.(*pb.TxnRequest); isTxn {
+		return g.sendTxn(ctx, txn, response.(*pb.TxnResponse))
+	}
 	return g.sendQuery(ctx, path.Base(method), request, response)
+}
+
+// sendTxn repeats the reads for which a response had no room.
+func (g *Gateway) sendTxn(ctx context.Context, request *pb.TxnRequest, response *pb.TxnResponse) error {
+	err := g.sendQuery(ctx, protocol.MethodTxn, request, response)
+	for reads := request.GetSuccess(); err == nil && len(response.Responses) < len(reads); {
+		var next pb.TxnResponse
+		err = g.sendQuery(ctx, protocol.MethodTxn, &pb.TxnRequest{Success: reads[len(response.Responses):]}, &next)
+		response.Responses = append(response.Responses, next.Responses...)
+	}
+	return err
 }
 
 // sendQuery returns an error about the history window as the store would.
@@ -136,10 +158,11 @@ func (g *Gateway) sendQuery(ctx context.Context, method string, request, respons
 	case apierrors.IsNotFound(err):
 		return fmt.Errorf("the cluster does not serve %s/%s; an administrator must install rewind-apiserver",
 			protocol.Group, protocol.Version)
-	case apierrors.IsForbidden(err):
+	case apierrors.IsForbidden(err) && strings.Contains(err.Error(), protocol.QueryResource):
 		return fmt.Errorf(
-			"%w\nAn administrator can bind the ClusterRole revstore:history-reader to you in namespace %s",
+			"%w\nAn administrator can bind the ClusterRole %s to you in namespace %s",
 			err,
+			historyRole,
 			g.namespace,
 		)
 	}

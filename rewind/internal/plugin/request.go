@@ -20,8 +20,9 @@ const fieldManager = "kubectl-rewind"
 
 var (
 	fieldResourceVersion = kube.Field{Name: "resourceVersion", Number: 6}
+	fieldManagedFields   = kube.Field{Name: "managedFields", Number: 17}
 	// assignedFields are set by the API server in a create.
-	assignedFields = []kube.Field{{Name: "uid", Number: 5}, fieldResourceVersion, {Name: "managedFields", Number: 17}}
+	assignedFields = []kube.Field{{Name: "uid", Number: 5}, fieldResourceVersion, fieldManagedFields}
 )
 
 // apiRequest is one write. Its body is in the stored encoding, so fields that this build does not know survive.
@@ -141,10 +142,7 @@ func buildChange(step *plan.Step, live *kube.Entry, uids uidTable) (apiRequest, 
 	planned, err := decodePlannedObject(step)
 	updated := live.Object
 	if err == nil && step.Adopters == nil {
-		var value []byte
-		if value, err = kube.MergeWithLive(planned, live.Object, step.RestoresStatus); err == nil {
-			updated, err = kube.Decode(step.Key, value)
-		}
+		updated, err = mergeWithLive(step.Key, planned, live.Object, step.RestoresStatus)
 	}
 	if err != nil {
 		return apiRequest{}, err
@@ -163,20 +161,13 @@ func buildChange(step *plan.Step, live *kube.Entry, uids uidTable) (apiRequest, 
 	return buildUpdate(step.Ref, updated, document, live.ModRevision)
 }
 
-// buildAttachment returns the update that gives live those of owners that it lacks.
-func buildAttachment(
-	ref kube.Ref,
-	live *kube.Entry,
-	owners []metav1.OwnerReference,
-	uids uidTable,
-) (apiRequest, error) {
-	document := kube.OpenDocument(live.Object)
-	owners = slices.Clone(owners)
-	for index := range owners {
-		owners[index].UID = uids.resolveUID(owners[index].UID)
+// mergeWithLive returns the decoded result of kube.MergeWithLive.
+func mergeWithLive(key string, planned, live *kube.Object, restoresStatus bool) (*kube.Object, error) {
+	value, err := kube.MergeWithLive(planned, live, restoresStatus)
+	if err != nil {
+		return nil, err
 	}
-	document.AddOwners(kube.ListMissingOwners(owners, live))
-	return buildUpdate(ref, live.Object, document, live.ModRevision)
+	return kube.Decode(key, value)
 }
 
 func buildUpdate(ref kube.Ref, object *kube.Object, document *kube.Document, modRevision int64) (apiRequest, error) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -32,13 +33,6 @@ func newUIDTable(steps []*plan.Step) uidTable {
 		}
 	}
 	return uids
-}
-
-// attachment is an object that was created before its owners. Data precedes its owner, whose controller would otherwise
-// replace it, and the garbage collector would delete it for a reference to an absent owner.
-type attachment struct {
-	step   *plan.Step
-	owners []metav1.OwnerReference
 }
 
 // planWriter is the state of ApplyPlan.
@@ -83,8 +77,13 @@ func (w *planWriter) recordRevision(revision int64, isAttachment bool) {
 }
 
 func (w *planWriter) writeStep(ctx context.Context, step *plan.Step) (err error) {
+	if owners := w.lostOwners[step]; owners != nil {
+		w.attachments = append(w.attachments, attachment{step: step, owners: owners, isOnlyWrite: true})
+		return nil
+	}
+	var laterOwners []metav1.OwnerReference
 	if step.Action == kube.ActionCreate {
-		step.WrittenRevision, err = w.createObject(ctx, step, false)
+		step.WrittenRevision, laterOwners, err = w.createObject(ctx, step, false)
 	} else {
 		step.WrittenRevision, step.IsDropped, err = w.changeObject(ctx, step, false,
 			func(live *kube.Entry) (apiRequest, error) { return buildChange(step, live, w.uids) })
@@ -99,15 +98,22 @@ func (w *planWriter) writeStep(ctx context.Context, step *plan.Step) (err error)
 		)
 	default:
 		w.recordRevision(step.WrittenRevision, false)
+		if applied := findAppliedObject(step); applied != nil || len(laterOwners) > 0 {
+			w.attachments = append(w.attachments, attachment{step: step, owners: laterOwners, applied: applied})
+		}
 	}
 	return err
 }
 
 // createObject gives a Service new cluster IPs if its old ones are taken, which neither the view nor a dry run shows.
-func (w *planWriter) createObject(ctx context.Context, step *plan.Step, releasesClusterIPs bool) (int64, error) {
+func (w *planWriter) createObject(
+	ctx context.Context,
+	step *plan.Step,
+	releasesClusterIPs bool,
+) (revision int64, laterOwners []metav1.OwnerReference, err error) {
 	write, laterOwners, err := buildCreate(step, w.uids, releasesClusterIPs)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	created, err := w.sendRequest(ctx, write, false)
 	cause, _ := apierrors.StatusCause(err, metav1.CauseTypeFieldValueInvalid)
@@ -115,34 +121,11 @@ func (w *planWriter) createObject(ctx context.Context, step *plan.Step, releases
 		_, _ = fmt.Fprintf(w.Warnings, "Warning: %q gets a new cluster IP, because its old one is taken.\n", step.Ref)
 		return w.createObject(ctx, step, true)
 	} else if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
-	if w.uids[step.NewUID] = created.UID; len(laterOwners) > 0 {
-		w.attachments = append(w.attachments, attachment{step, laterOwners})
-	}
-	return strconv.ParseInt(created.ResourceVersion, 10, 64)
-}
-
-// attachDependents adds the references of the attachments whose owners have all been created.
-func (w *planWriter) attachDependents(ctx context.Context) error {
-	isPending := func(owner metav1.OwnerReference) bool { return w.uids[owner.UID] == "" }
-	var remaining []attachment
-	for _, dependent := range w.attachments {
-		if slices.ContainsFunc(dependent.owners, isPending) {
-			remaining = append(remaining, dependent)
-			continue
-		}
-		revision, _, err := w.changeObject(ctx, dependent.step, false, func(live *kube.Entry) (apiRequest, error) {
-			return buildAttachment(dependent.step.Ref, live, dependent.owners, w.uids)
-		})
-		if err != nil {
-			return fmt.Errorf("add the owner references of %s: %w", dependent.step.Ref, err)
-		} else if revision != 0 {
-			w.recordRevision(revision, true)
-		}
-	}
-	w.attachments = remaining
-	return nil
+	w.uids[step.NewUID] = created.UID
+	revision, err = strconv.ParseInt(created.ResourceVersion, 10, 64)
+	return revision, laterOwners, err
 }
 
 // changeObject sends the result of buildRequest for the live object of step, and repeats that if only a controller has
@@ -207,7 +190,7 @@ func (g *Gateway) findNextRevision(ctx context.Context, version *kube.Entry) (re
 	options := client.ListOptions{MinRevision: version.ModRevision + 1}
 	for later, err := range g.store.Client.ListVersions(ctx, client.SelectKey(string(version.Key)), options) {
 		if err != nil {
-			return 0, err
+			return 0, fmt.Errorf("it was deleted, but the undo command omits that: %w", err)
 		}
 		revision = later.GetRevision()
 	}
@@ -215,7 +198,7 @@ func (g *Gateway) findNextRevision(ctx context.Context, version *kube.Entry) (re
 }
 
 // readWrittenVersions replaces the source of each step with what the API server has stored, so that apply.Plan.Verify
-// reports only later changes.
+// reports only later changes. It warns of each difference from the plan, such as that of a mutating webhook.
 func (g *Gateway) readWrittenVersions(ctx context.Context, steps []*plan.Step) error {
 	steps = slices.DeleteFunc(
 		steps,
@@ -225,11 +208,36 @@ func (g *Gateway) readWrittenVersions(ctx context.Context, steps []*plan.Step) e
 	for index, step := range steps {
 		positions[index] = scan.Position{Key: step.Key, Revision: step.WrittenRevision}
 	}
-	return g.store.ReadPositions(ctx, positions,
+	mutatedFields := make([][]string, len(steps))
+	err := g.store.ReadPositions(ctx, positions,
 		func(ctx context.Context, index int, keyValue *mvccpb.KeyValue, err error) error {
-			if keyValue != nil {
-				steps[index].Source = g.store.NewEntry(ctx, keyValue)
+			if stored := g.store.NewEntry(ctx, keyValue); stored != nil {
+				mutatedFields[index], steps[index].Source = listMutatedFields(steps[index], stored), stored
 			}
 			return err
 		})
+	for index, fields := range mutatedFields {
+		if len(fields) > 0 {
+			_, _ = fmt.Fprintf(g.Warnings, "Warning: the API server stored %q with other values than planned in %q.\n",
+				steps[index].Ref, strings.Join(fields, ", "))
+		}
+	}
+	return err
+}
+
+// listMutatedFields compares stored with the planned object, apart from its identity and what controllers maintain.
+func listMutatedFields(step *plan.Step, stored *kube.Entry) []string {
+	planned, err := decodePlannedObject(step)
+	if err != nil || stored.Object == nil || step.Adopters != nil {
+		return nil
+	}
+	if planned, err = kube.ReplaceIdentity(step.Key, planned, stored.Object); err == nil {
+		planned, err = mergeWithLive(step.Key, planned, stored.Object, false)
+	}
+	if err != nil {
+		return nil // The storage encoding has changed, which is no mutation.
+	}
+	// convertToManifest removes the labels that have a Job's UID.
+	return slices.DeleteFunc(kube.DescribeChange(planned, stored.Object).Fields,
+		func(field string) bool { return planned.IsJob() && strings.HasSuffix(field, "controller-uid") })
 }

@@ -16,6 +16,9 @@ import (
 	"github.com/voskar-cloud/revstore/rewind/internal/protocol"
 )
 
+// maxNamedDecisions suffices for a Txn. All users share the rate at which the server may ask for decisions.
+const maxNamedDecisions = 3 * maxTxnReads
+
 // permission is cluster-wide if namespace is empty. It has either a resource or a urlPath.
 type permission struct {
 	verb                     string
@@ -37,6 +40,13 @@ func (v *View) isAllowed(ctx context.Context, needed permission) bool {
 	isAllowed, isCached := v.decisions[needed]
 	if isCached || v.authorizationErr != nil {
 		return isAllowed
+	}
+	if needed.name != "" {
+		if v.namedDecisionCount++; v.namedDecisionCount > maxNamedDecisions {
+			v.authorizationErr = fmt.Errorf("%w: it needs more than %d authorizations of single objects; "+
+				"name fewer objects, or get the permission to list them", ErrInvalidRequest, maxNamedDecisions)
+			return false
+		}
 	}
 	decision, _, err := v.Authorizer.Authorize(ctx, authorizer.AttributesRecord{
 		User: v.user, Verb: needed.verb, APIGroup: needed.resource.Group, Resource: needed.resource.Resource,
@@ -69,8 +79,11 @@ func (v *View) findMissingPermission(ctx context.Context, path, namespace, name 
 	if !slices.ContainsFunc(permissions, func(needed permission) bool { return v.isAllowed(ctx, needed) }) {
 		return description + resource.String()
 	}
-	forSecrets := permission{verb: protocol.SecretVerb, resource: secretHistories, namespace: namespace, name: name}
-	if path == kube.PathSecrets && !v.isAllowed(ctx, forSecrets) {
+	isSecretAllowed := func(name string) bool {
+		return v.isAllowed(ctx,
+			permission{verb: protocol.SecretVerb, resource: secretHistories, namespace: namespace, name: name})
+	}
+	if path == kube.PathSecrets && !isSecretAllowed("") && !isSecretAllowed(name) {
 		return protocol.SecretVerb + " on " + secretHistories.String()
 	}
 	return ""

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/graph"
@@ -15,6 +17,9 @@ import (
 )
 
 const reasonHiddenData = "it has or had data or other dependents that you cannot read"
+
+// graphLimit bounds the concurrent calls of readGraph, each of which can hold the values of a whole namespace.
+var graphLimit = semaphore.NewWeighted(4)
 
 // CheckDependencies finds the writes that the planner would decide wrongly, because a related object appears to be
 // absent. Beyond the view, it reveals only whether a visible object has such a dependent.
@@ -39,6 +44,10 @@ func (v *View) CheckDependencies(
 	if len(writes) == 0 {
 		return response, v.authorizationErr
 	}
+	if err := graphLimit.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer graphLimit.Release(1)
 	whole, err := v.readGraph(ctx, writes)
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -15,9 +16,10 @@ import (
 
 const (
 	// maxTxnReads is the size of the planner's batches.
-	maxTxnReads = 64
-	// maxRangeKeys bounds the store's response, whose values can have 1 MiB each.
+	maxTxnReads  = 64
 	maxRangeKeys = 128
+	// valuesPerRead bounds the store's response, whose values can have 1 MiB each.
+	valuesPerRead = 8
 )
 
 // checkRange refuses the options that would count, sort or filter hidden keys.
@@ -44,7 +46,8 @@ func (v *View) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeRe
 	return responses[0], nil
 }
 
-// Txn executes reads of one key each, without a comparison.
+// Txn executes reads of one key each, without a comparison. It omits the responses after the one that reaches
+// maxPageBytes, and the caller repeats those reads.
 func (v *View) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	isSupported := len(request.GetCompare())+len(request.GetFailure()) == 0 && len(request.GetSuccess()) <= maxTxnReads
 	var ranges []*pb.RangeRequest
@@ -66,8 +69,26 @@ func (v *View) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse
 	return response, err
 }
 
-// readRanges reads the visible ones of the single keys among requests in one request to the store.
+// readRanges returns the responses to the first of requests, up to the one that reaches maxPageBytes.
 func (v *View) readRanges(ctx context.Context, requests []*pb.RangeRequest) (responses []*pb.RangeResponse, err error) {
+	pageBytes := 0
+	for batch := range slices.Chunk(requests, valuesPerRead) {
+		results, err := v.readBatch(ctx, batch)
+		if err != nil {
+			return nil, err
+		}
+		for _, result := range results {
+			responses, pageBytes = append(responses, result), pageBytes+proto.Size(result)
+			if pageBytes >= maxPageBytes {
+				return responses, nil
+			}
+		}
+	}
+	return responses, nil
+}
+
+// readBatch reads the visible ones of the single keys among requests in one request to the store.
+func (v *View) readBatch(ctx context.Context, requests []*pb.RangeRequest) (responses []*pb.RangeResponse, err error) {
 	var keyReads []clientv3.Op
 	var keyResponses []*pb.RangeResponse
 	for _, request := range requests {
@@ -147,7 +168,8 @@ func (v *View) scanResource(ctx context.Context, path string, keys keyRange, pag
 	ctx, cancel := v.Client.LimitContext(ctx)
 	defer cancel()
 	for !keys.isEmpty() && !page.More {
-		bounds := []clientv3.OpOption{clientv3.WithRange(keys.end), clientv3.WithLimit(page.limit - page.Count)}
+		limit := min(page.limit-page.Count, valuesPerRead)
+		bounds := []clientv3.OpOption{clientv3.WithRange(keys.end), clientv3.WithLimit(limit)}
 		found, err := v.Client.Get(ctx, keys.start, append(bounds, page.options...)...)
 		if err != nil || len(found.Kvs) == 0 || !v.isListable(ctx, path, page.revision) {
 			return err
@@ -155,8 +177,11 @@ func (v *View) scanResource(ctx context.Context, path string, keys keyRange, pag
 		for _, keyValue := range found.Kvs {
 			keys.start = string(keyValue.Key) + "\x00"
 			v.addKeyValue(ctx, page.RangeResponse, keyValue)
+			if page.More = page.Count == page.limit || proto.Size(page.RangeResponse) >= maxPageBytes; page.More {
+				return nil
+			}
 		}
-		if page.More = page.Count == page.limit; !found.More {
+		if !found.More {
 			break
 		}
 	}

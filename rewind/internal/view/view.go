@@ -55,6 +55,8 @@ type View struct {
 	// earlierLifetimes is nil before isInLifetime has read it.
 	earlierLifetimes []lifetime
 	decisions        map[permission]bool
+	// namedDecisionCount counts the decisions about single objects.
+	namedDecisionCount int
 	// authorizationErr is the first failed authorization, after which no response may be sent.
 	authorizationErr error
 }
