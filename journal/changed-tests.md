@@ -63,6 +63,8 @@ Each of these fails with the named change, which was then reverted.
 
 The expected failure `TestRollbackWithinChangeTimeToleranceLosesNoWrite` also accepts a stale answer as the sign of the lost write: the added syncs changed which check fails first. The log's tests omit the two [incarnation files](incarnations.md) when they count its files.
 
+The planted bugs of `FenceIsAboveUnreportedCampaign`, `PreVotesBoundUnreportedCampaign` and `ReportsOfSuccessiveLossesDoNotCover` were no longer caught, because a new incarnation also ends a campaign and a round of probes. Their rules are still needed beside members of c534272, so each bug now also ignores the incarnations. With only that edit, the three scenarios pass.
+
 ## Withdrawn revisions
 
 A jump now [withdraws the revisions](bugs/superseded-entries-commit-after-loss.md) that are not known to be committed.

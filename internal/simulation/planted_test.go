@@ -29,6 +29,11 @@ var sendVoteRequestsAtOnce = edit{"consensus/intercept.go", "voteRequests = appe
 
 var readLogUnderMutex = edit{"consensus/storage.go", "case err != nil, isForAppend", "case true, isForAppend"}
 
+// ignoreIncarnations makes every member act like one of c534272, beside which some rules are the only protection.
+var ignoreIncarnations = edit{
+	"consensus/node.go", "n.mergeIncarnations(from, received.incarnations)", "n.mergeIncarnations(from, nil)",
+}
+
 // randomlyCaughtBugs must be caught by the random faults.
 var randomlyCaughtBugs = []plantedBug{
 	{"acknowledging before fsync", []edit{
@@ -238,16 +243,16 @@ var scriptedBugs = []plantedBug{
 		{"consensus/removal.go", "len(n.applied.Membership.PreviousVoterIDs) > 0", "false"},
 	}, "no progress"},
 	{"FenceIsAboveUnreportedCampaign", []edit{
-		{"consensus/rejoin/recovery.go", "maxTerm+2", "maxTerm+1"},
+		{"consensus/rejoin/recovery.go", "maxTerm+2", "maxTerm+1"}, ignoreIncarnations,
 	}, "both lead term"},
 	{"PreVotesBoundUnreportedCampaign", []edit{
-		{"consensus/intercept.go", "request.GetTerm() > n.term+1", "false"},
+		{"consensus/intercept.go", "request.GetTerm() > n.term+1", "false"}, ignoreIncarnations,
 	}, "lacks a committed write"},
 	{"BarrierEndsTermOfDeposedLeader", []edit{
 		{"consensus/rejoin/recovery.go", "MinTerm: answer.Barrier.Term, ", ""},
 	}, "stale answer"},
 	{"ReportsOfSuccessiveLossesDoNotCover", []edit{
-		{"consensus/recovery.go", "ProcessID: n.proposerID,", ""},
+		{"consensus/recovery.go", "ProcessID: n.proposerID,", ""}, ignoreIncarnations,
 	}, "lacks a committed write"},
 	{"SnapshotEndsTermOfDeposedLeader", []edit{
 		{"consensus/apply.go", "state.MinTerm = max(state.MinTerm, n.term)", ""},
@@ -261,9 +266,7 @@ var scriptedBugs = []plantedBug{
 	{"OnlyLongSnapshotTransferIsRepeatedOnce", []edit{
 		{"replica/machine.go", ">= minRefetchAge", ">= minRefetchAge && false"},
 	}, "until a snapshot transfer starts"},
-	{"ReturnToOriginalMachine", []edit{
-		{"consensus/node.go", "n.mergeIncarnations(from, received.incarnations)", "n.mergeIncarnations(from, nil)"},
-	}, "lacks a committed write"},
+	{"ReturnToOriginalMachine", []edit{ignoreIncarnations}, "lacks a committed write"},
 	{"ReturnToOriginalMachineAfterFence", []edit{
 		{"consensus/append.go", "if work.incarnations != nil {\n\t\tif err", "if false {\n\t\tif err"},
 	}, "(both lead term|lacks a committed write)"},
