@@ -21,7 +21,7 @@ later relay passes one copy to a route that has no late call, so the repetitions
 The review proposed to hedge at every hop and to judge a server only by the answer. Both were changed by calculation, and not built.
 Hedging at every hop sends a copy on each path, 45 for two layers of three proxies and five members. And an unanswered renewal does not tell
 slow commits, where the client must wait, from a cut link, where it must move; several tests require both. So the barrier probe stays, but there
-is one for members and proxies: an empty batch, on the routes of the renewals.
+is one for members and proxies: a marked batch, on the routes of the renewals.
 
 Lost leases in 456 seeds, about 7,000 leases of each TTL. None of 10 s was lost.
 
@@ -61,8 +61,8 @@ not in CI, because no design keeps every lease of 10 s in it.
 
 ### Earlier proxies
 
-Heartbeats are no longer forwarded. A proxy of c534272 whose only member is catching up, or has no leader, therefore renews nothing
-meanwhile. One with several members, and every member of c534272, is unaffected.
+Heartbeats are no longer forwarded, which [lost leases during an upgrade](bugs/mixed-relays-lose-leases.md). A server now answers those of a
+proxy of c534272 from its own probe.
 
 ## Deadlines
 

@@ -107,7 +107,11 @@ func (i *interceptor) interceptStream(
 	if err == nil && !guarded.startAccess.IsEnabled() {
 		err = i.checkRecoveryCall(stream.Context(), info.FullMethod)
 	}
-	if err == nil {
+	if i.needsRenewalHeartbeats(stream.Context(), info.FullMethod, err) {
+		done := make(chan error, 1)
+		go func() { done <- i.serveRenewalHeartbeats(stream) }()
+		err = i.waitForStream(done, func(time.Time) error { return nil })
+	} else if err == nil {
 		stream = guarded
 		if methodPolicies[info.FullMethod].isWatch {
 			handover := newWatchHandover(stream)

@@ -117,6 +117,12 @@ func (s *leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 }
 
 func (s *service) serveRenewals(stream pb.Lease_LeaseKeepAliveServer) error {
+	if rpcmeta.HasKey(stream.Context(), rpcmeta.RenewalProbeKey) {
+		if err := s.confirmLeader(stream.Context()); err != nil {
+			return err
+		}
+		return stream.Send(&pb.LeaseKeepAliveResponse{Header: s.fillHeader(&pb.ResponseHeader{})})
+	}
 	call := &renewalCall{service: s, stream: stream, ctx: stream.Context(), maxAttemptCount: 1, wake: make(chan struct{}, 1)}
 	call.guard = s.newAccessGuard(call.ctx, pb.Lease_LeaseKeepAlive_FullMethodName)
 	if !call.isShared() {
@@ -127,7 +133,6 @@ func (s *service) serveRenewals(stream pb.Lease_LeaseKeepAliveServer) error {
 		call.maxAttemptCount++
 	}
 	call.isRelayed = rpcmeta.HasKey(call.ctx, rpcmeta.RenewalPathKey)
-	isProbe := call.isRelayed
 	requests, receiveError := make(chan *pb.LeaseKeepAliveRequest), make(chan error, 1)
 	go func() { receiveError <- call.receiveRequests(requests) }()
 
@@ -143,7 +148,6 @@ func (s *service) serveRenewals(stream pb.Lease_LeaseKeepAliveServer) error {
 		}
 		select {
 		case request := <-nextRequests:
-			isProbe = false
 			call.startRenewal(request)
 		case <-call.wake:
 			err = call.sendResponses()
@@ -154,14 +158,10 @@ func (s *service) serveRenewals(stream pb.Lease_LeaseKeepAliveServer) error {
 			err = call.ctx.Err()
 		}
 	}
-	switch {
-	case err != nil || !errors.Is(endErr, io.EOF):
-		return cmp.Or(err, endErr)
-	case isProbe: // See Renewer.ProbeLeader.
-		return s.confirmLeader(call.ctx)
-	default:
+	if err == nil && errors.Is(endErr, io.EOF) {
 		return nil
 	}
+	return cmp.Or(err, endErr)
 }
 
 // receiveRequests returns io.EOF after the client's half-close.

@@ -2,7 +2,9 @@ package api_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/url"
 	"strings"
@@ -14,6 +16,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/metadata"
@@ -428,4 +431,28 @@ func TestFallbackRenewsWhileProposalBlocks(t *testing.T) {
 	member.backend.appliesInline.Store(true)
 	suspendCommits(t, member)
 	require.NoError(t, renewOnNewStream(member))
+}
+
+// earlierLeaseServer is a member of c534272 without a leader: it answers only a call without renewals.
+type earlierLeaseServer struct{ pb.UnimplementedLeaseServer }
+
+func (earlierLeaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
+	if _, err := stream.Recv(); errors.Is(err, io.EOF) {
+		return nil
+	}
+	return status.ErrRenewalWithoutLeader
+}
+
+func TestProbeOfEarlierMemberWithoutLeaderFails(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	pb.RegisterLeaseServer(server, earlierLeaseServer{})
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	config := newUpstreamConfig()
+	config.ListEndpoints = func() []url.URL { return []url.URL{{Scheme: "http", Host: listener.Addr().String()}} }
+	renewer := relay.NewMemberRenewer(config)
+	t.Cleanup(renewer.Close)
+	require.ErrorIs(t, renewer.ProbeLeader(t.Context()), status.ErrRenewalWithoutLeader)
 }

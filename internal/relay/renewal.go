@@ -93,7 +93,12 @@ func NewMemberRenewer(config upstream.Config) *Renewer {
 func (r *Renewer) Close() { r.routes.Close() }
 
 // ProbeLeader returns nil once a member has confirmed a read barrier, on the route that a renewal would take.
-func (r *Renewer) ProbeLeader(ctx context.Context) error { return r.sendBatch(ctx, nil) }
+func (r *Renewer) ProbeLeader(ctx context.Context) error {
+	probe := &pendingRenewal{
+		caller: ctx, request: &pb.LeaseKeepAliveRequest{}, callback: func(*pb.LeaseKeepAliveResponse, error) {},
+	}
+	return cmp.Or(r.sendBatch(ctx, []*pendingRenewal{probe}, rpcmeta.RenewalProbeKey, "true"), context.Cause(ctx))
+}
 
 // RenewLease does not block. It calls callback exactly once, and that must not block. It sends nothing once caller has
 // an error.
@@ -155,13 +160,14 @@ func (r *Renewer) runBatch(relayedCall *grpcserver.Stream, batch []*pendingRenew
 	}
 }
 
-// sendBatch returns nil once each renewal has a response or no caller. An empty batch is a probe.
-func (r *Renewer) sendBatch(ctx context.Context, batch []*pendingRenewal) error {
+// sendBatch returns nil once each renewal has a response or no caller. It adds metadataPairs to each call.
+func (r *Renewer) sendBatch(ctx context.Context, batch []*pendingRenewal, metadataPairs ...string) error {
 	path := metadata.ValueFromIncomingContext(ctx, rpcmeta.RenewalPathKey)
 	if slices.Contains(path, r.id) {
 		return status.ErrWriteNotSent
 	}
-	pairs := metadata.MD{rpcmeta.RenewalPathKey: append(path, r.id)}
+	pairs := metadata.Pairs(metadataPairs...)
+	pairs.Set(rpcmeta.RenewalPathKey, append(path, r.id)...)
 	if r.routes.Client == nil {
 		pairs.Set(rpcmeta.ForwardedKey, "renewals")
 	}
@@ -174,7 +180,7 @@ func (r *Renewer) sendBatch(ctx context.Context, batch []*pendingRenewal) error 
 			unanswered := slices.DeleteFunc(slices.Clone(batch), func(renewal *pendingRenewal) bool {
 				return renewal.isFinished.Load() || renewal.caller.Err() != nil
 			})
-			if len(unanswered) == 0 && len(batch) > 0 {
+			if len(unanswered) == 0 {
 				return nil
 			}
 			go func() {

@@ -13,6 +13,11 @@ const (
 	SharedConnectionKey = "revstore-shared-connection"
 	// RenewalPathKey marks a half-closed call with a batch of lease renewals. Each relay appends its id.
 	RenewalPathKey = "revstore-renewal-path"
+	// RenewalProbeKey marks such a call that only asks for a read barrier. It renews lease 0, which never exists, so a
+	// server of c534272 also answers it only after it has reached a leader.
+	RenewalProbeKey = "revstore-renewal-probe"
+	// RenewalHeartbeatKey marks the Delta.Subscribe call with which a proxy of c534272 monitors a connection for renewals.
+	RenewalHeartbeatKey = "revstore-renewal-heartbeat"
 	// GatewayClientKey identifies the HTTP connection of a call of the JSON gateway.
 	GatewayClientKey = "revstore-gateway-client"
 	// GatewayCallKey identifies the HTTP request of a unary call of the JSON gateway.

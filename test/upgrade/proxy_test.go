@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/voskar-cloud/revstore/internal/linkemu"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
@@ -42,4 +43,44 @@ func requireUpdatesThroughProxy(cluster *mixedCluster, proxy *localcluster.Proxy
 	response, err := cluster.newClient(cluster.GetMembers()[1]).Get(ctx, "/test/a")
 	require.NoError(t, err)
 	require.Equal(t, value, string(response.Kvs[0].Value))
+}
+
+func TestEarlierProxyKeepsLeaseWhileItsMemberRelaysRenewals(t *testing.T) {
+	ctx := clustertest.NewContext(t)
+	var inbound *linkemu.Link
+	cluster := newMixedCluster(ctx, t, localcluster.Config{
+		MemberCount: 3,
+		GetAdvertisedPeerAddress: func(memberIndex int, listenAddress string) (string, error) {
+			if memberIndex > 0 {
+				return listenAddress, nil
+			}
+			inbound, _ = clustertest.StartLink(t, linkemu.Config{})
+			return inbound.StartRelay(listenAddress)
+		},
+	})
+	members := cluster.GetMembers()
+	cluster.startMembers(getHoldingBuild(t), members...)
+	cluster.moveLeader(members[1])
+	addProxy := func(selected build, endpoint string) *localcluster.Proxy {
+		config := localcluster.ProxyConfig{Binary: selected.binary, Endpoints: []string{endpoint}}
+		return clustertest.AddProxy(t, cluster.Cluster, config)
+	}
+	upgraded := addProxy(getCurrentBuild(t), members[0].ClientURL)
+	proxies := []*localcluster.Proxy{
+		addProxy(getReleasedBuild(t), members[0].ClientURL), addProxy(getReleasedBuild(t), upgraded.ClientURL),
+	}
+	lease, err := cluster.newClient(members[1]).Grant(ctx, 600)
+	require.NoError(t, err)
+
+	inbound.Partition()
+	cluster.waitUntil("the member has lost its leader", func() bool {
+		return cluster.getMetric(members[0], "etcd_server_has_leader") == "0"
+	})
+	for _, proxy := range proxies {
+		holder := clustertest.NewProxyClient(t, proxy)
+		cluster.waitUntil(proxy.Name+" renews the lease", func() bool {
+			_, err := holder.KeepAliveOnce(clientv3.WithRequireLeader(ctx), lease.ID)
+			return err == nil
+		})
+	}
 }
