@@ -31,25 +31,87 @@ compares its last point with the newest every 30 intervals.
 minio-go drops `If-None-Match` from multipart uploads, so a base is split into objects of 16 MiB. SeaweedFS 4.18 honors the
 condition; just after its start, the first contended put took 24 s.
 
+## Reading one object
+
+**Problem.** A day has 86,400 points. One object's history must read under 1% of them, and the archiver, which has only public
+keys, can never read or merge what it has written.
+
+| Option | Verdict (estimates; only the last was built) |
+|---|---|
+| A filter of keys for each point | 86,400 requests, before any value |
+| An index from key to point, for each few hundred points | Uploads grow by a sixth. A key that changes each second still needs every file, and each delta is one more request |
+| Opening the base's engine files over ranged reads | Its index and the log after it exceed 1% |
+| The events a second time, sorted by key, and each base's keys likewise | Chosen: one block for each table, whatever the key's rate. It doubles the uploads |
+
+The archiver sorts what it still has in memory. A table is only a copy: its index is written after its points, so the log of
+manifests needs no change, and points whose table a kill has lost are read from their files. Each block is an age file of its
+own, which costs 14% of the archiver's CPU time but needs no second format. A base's keys are streamed at the current
+revision, and continued at a later one after a failure. A pinned revision would make a short window prevent every base. The
+reader walks back to the first whole value, so it does not care when each key was copied.
+
+The archive was first to be a `storage.View` under `mvcc.Store`. That interface always loads values and counts whole ranges, so
+the source implements the five calls itself, and a seeded test compares them with a cluster's.
+
+A list cannot cross a gap: the planner takes it for complete, and would miss keys. Inventing events for the gap was rejected,
+since their order decides which deletion caused which. The period before a gap is instead handed to the planner as a backup.
+
+`BenchmarkArchive` with 2 million objects, 86,400 points, 86 million events and 9.2 GB; 8 cores of a busy host, empty cache, the
+worse of two runs for the first row and one run otherwise. The second time adds 20 ms to each request.
+
+| Read | Versions | Time | With 20 ms | Share read |
+|---|--:|--:|--:|--:|
+| One object's history | 37 | 0.55 s | 1.5 s | 0.30% |
+| That of an object that changes each second | 86,447 | 0.49 s | 1.8 s | 0.28% |
+| One object at a time | 1 | 0.24 s | 1.3 s | 0.16% |
+| A namespace at a time | 1,000 | 0.31 s | 1.7 s | 0.24% |
+| A namespace's changes | 43,157 | 0.69 s | 1.8 s | 0.33% |
+| All changed keys of an hour | 3.6 million | 16 s | | 2.4% |
+| All changes of 10 s, with values | 10,001 | 43 s | | 39% |
+
+`revctl history` took 0.63 and 1.5 s for the first two. The last row is the price of deltas: random keys need up to 15 earlier
+versions each, from all tables back to the base. Whole values at the start of each table would multiply the uploads.
+
+## Purge and expiry
+
+A purge reaches the archive only on request, because it is also the remedy for a full disk, and costs every earlier point. The
+request is an object, so it needs the archive's credentials and survives a stopped archiver.
+
+A restore failed when its base expired under it. A hold would need write access, and a paused restore cannot renew it. So the
+manifest names what may be deleted one delay after it has expired, which also survives restarts of the archiver.
+
 ## Measurements
 
-`test/archive/measure.sh`, five members and a directory on one 32-core machine that other work also loaded; one run each.
+`test/archive/measure.sh` with 2 million objects at 8,000 writes/s for 24 s: five members, the load and the archiver on a quiet
+32-core host, alternately with and without the archiver. The upload of a base overlapped the first part of each run.
 
-| Workload | Highest age | Uploads | Member's storage | Archiver's peak RSS | Restore |
-|---|---|---|---|---|---|
-| storm, 500,000 objects, 8,000/s | 1.0 s | 1.20 MB/s | 1.72 MB/s | 121 MiB | 6.2 s, with all objects and 19 s of updates as events |
-| large-cluster, 100,000 objects, 29,000/s, with throttled reads | 12 s | 56 MB/s | 105 MB/s | 270 MiB | 4.8 s |
-| The same with exempt reads; 19% steal | 6.0 s | 41 MB/s | 91 MB/s | 267 MiB | 8.4 s |
+| | Three runs | Target |
+|---|---|---|
+| Highest age | 1.03, 1.05, 1.06 s | 3 s |
+| p99 without the archiver | 5.9, 6.3, 6.0 ms | |
+| p99 with it | 7.2, 6.7, 6.4 ms | Within 10%. The medians differ by 12% |
+| Uploads | 2.52, 2.51, 2.43 MB/s, for 1.76 MB/s of storage (2.73 in the second run) | 1.5 times. This is 1.43, and about 1.56 with the computed four bases a day |
+| Restore of a base, the rest of the preload and the run | 12.8, 11.6, 11.4 s | |
+| Replay of one event (`BenchmarkReplay`, 500,000 keys) | 2.5, 2.4, 2.3 µs; before: 3.4, 4.1, 3.5 µs | 1.0 µs |
+| Peak RSS, during the preload | 575 to 599 MiB | 512 MB |
 
-The noise hid the effect on the storm's p99 (9 ms with the archiver, 24 ms without). In large-cluster the archiver fell
-behind in every run. It reads one page at a time, so concurrent reads of revision ranges are the next step.
+A soft memory limit and smaller compression windows then brought the peak to 416 MiB in a preload of 1 million objects, and to
+447 to 478 MiB while catching up on large-cluster's values.
 
-Replay is bound by the engine's one writer: at 3 µs an event, an hour at 8,000/s would take about 85 s. A restore in 30 s
-needs a faster append, or sealed files by digest in place of older events.
+LARGE
+
+The replay gained from preparing keys two chunks ahead, as a member does, and from writing files in the background; the two
+were measured only together. An hour at 8,000/s takes about 70 s by extrapolation, and the member's first start about 13 s more,
+since the replayed records have no index file. The one writer spends about a third each on cache misses in the index, on hot
+keys whose preparation is outdated, and on appending. So 30 s needs several writers. Frequent bases that share their files
+would exceed the limit on uploads.
 
 ## Wrong guesses
 
 - The archiver's reads were background work, like a backup. They then shared a limit with its own base and with lists,
   exactly when the cluster wrote the most. They are now exempt, in pages of 4 MiB, and four files upload at once.
 - Rebuilding every value in parallel seemed the fastest replay. Storing deltas without their values took 3.0 and 3.1 µs for
-  each event against 4.8 and 3.9 µs (`BenchmarkReplay`, busy machine). Whole values, as with encryption at rest, still take the parallel path.
+  each event against 4.8 and 3.9 µs (`BenchmarkReplay`, busy machine). Now only the values that the engine needs are built.
+- The first base after a purge request seemed enough. A killed archiver leaves files under the next point's number, which is
+  where that base begins, so they survived. The base must now follow a point that was written after the request.
+- A list that began in a window older than the archive seemed to need no archive. The window can pass the archive's start during
+  the list, which then ended early although the restored revision stayed readable.

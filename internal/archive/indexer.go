@@ -95,7 +95,7 @@ func (x *indexer) startTable(buffer *pageBuffer, sequence int64) {
 			return nil
 		}
 		writer := &tableWriter{recipients: x.Recipients}
-		writer.stored.Grow(sizeBytes / 2)
+		writer.stored.Grow(sizeBytes + sizeBytes/16) // Ciphertext does not compress.
 		for _, event := range sortByKey(events) {
 			writer.appendEvent(event)
 		}

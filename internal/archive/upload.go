@@ -124,7 +124,7 @@ func (a *archiver) uploadChanges(ctx context.Context, point *archivepb.Point, ar
 	startUpload := func(message *archivepb.ChangeFile) {
 		uploads.startUpload(func() (File, error) {
 			encoded, _ := proto.Marshal(message) // No field can fail.
-			return a.uploadFile(ctx, sequence, encoder.EncodeAll(encoded, nil))
+			return a.uploadFile(ctx, sequence, encoder.EncodeAll(encoded, make([]byte, 0, encoder.MaxEncodedSize(len(encoded)))))
 		})
 	}
 	message, sizeBytes := &archivepb.ChangeFile{}, 0
