@@ -116,7 +116,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [live-migration](live-migration.md): Replacing a running etcd, and the export back to it.
 - [access-control](access-control.md): Checks of client and peer certificates.
 - [etcd-behaviour](etcd-behaviour.md): etcd's flags, gateway and monitoring, and hidden revisions.
-- [archive](archive.md): The archive: a base, and then events.
+- [archive](archive.md): The archive: a base, then events, and tables of both by key.
 - [fleet-tools](fleet-tools.md): Releases, `revctl doctor` and `revctl kubeadm`.
 - [kubectl-rewind](kubectl-rewind.md): Rewinding with namespaced RBAC, on a filtered view of the store.
 - [kubectl-rewind-check](kubectl-rewind-check.md): What an independent tester tried on it.

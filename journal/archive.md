@@ -45,7 +45,7 @@ keys, can never read or merge what it has written.
 
 The archiver sorts what it still has in memory. A table is only a copy: its index is written after its points, so the log of
 manifests needs no change, and points whose table a kill has lost are read from their files. Each block is an age file of its
-own, which costs 14% of the archiver's CPU time but needs no second format. A base's keys are streamed at the current
+own, which costs about 14% of the archiver's CPU time but needs no second format. A base's keys are streamed at the current
 revision, and continued at a later one after a failure. A pinned revision would make a short window prevent every base. The
 reader walks back to the first whole value, so it does not care when each key was copied.
 
@@ -89,20 +89,31 @@ manifest names what may be deleted one delay after it has expired, which also su
 | Highest age | 1.03, 1.05, 1.06 s | 3 s |
 | p99 without the archiver | 5.9, 6.3, 6.0 ms | |
 | p99 with it | 7.2, 6.7, 6.4 ms | Within 10%. The medians differ by 12% |
-| Uploads | 2.52, 2.51, 2.43 MB/s, for 1.76 MB/s of storage (2.73 in the second run) | 1.5 times. This is 1.43, and about 1.56 with the computed four bases a day |
+| Uploads | 2.52, 2.51, 2.43 MB/s, for 1.76 MB/s of storage (2.73 in the second run) | 1.5 times. This is 1.43, and about 1.55 with a computed 3.6 bases a day |
 | Restore of a base, the rest of the preload and the run | 12.8, 11.6, 11.4 s | |
 | Replay of one event (`BenchmarkReplay`, 500,000 keys) | 2.5, 2.4, 2.3 µs; before: 3.4, 4.1, 3.5 µs | 1.0 µs |
 | Peak RSS, during the preload | 575 to 599 MiB | 512 MB |
 
 A soft memory limit and smaller compression windows then brought the peak to 416 MiB in a preload of 1 million objects, and to
-447 to 478 MiB while catching up on large-cluster's values.
+420 to 426 MiB while catching up on large-cluster's values. The run with 2 million objects was not repeated.
 
-LARGE
+In large-cluster (29,000 writes/s, about 100 MB/s) the first archiver fell behind by 6 to 12 s in every run, with uploads of 41
+to 56 MB/s. That run was not repeated either: the shared host could not hold the rate. Instead an archiver on 8 cores caught up
+on 1.5 GB of that workload from one member, alternately, at a load average of 70 to 220 on 32 cores:
+
+| Variant | MB/s of changes | CPU seconds |
+|---|---|---|
+| Four pages at once (`62c0f860`) | 132, 139, 115 | 38 to 40 |
+| One page at a time | 117, 138, 139 | 35 to 37 |
+| Four pages at once, in a second series | 99, 109, 142 | 37 to 39 |
+| One page, and Zstandard's fastest level for large points (kept) | 208, 171, 178 | 23 to 26 |
+
+The fastest level adds 1.4% to these uploads. Small points keep the default level, since the storm is near its limit on uploads.
 
 The replay gained from preparing keys two chunks ahead, as a member does, and from writing files in the background; the two
 were measured only together. An hour at 8,000/s takes about 70 s by extrapolation, and the member's first start about 13 s more,
-since the replayed records have no index file. The one writer spends about a third each on cache misses in the index, on hot
-keys whose preparation is outdated, and on appending. So 30 s needs several writers. Frequent bases that share their files
+since the replayed records have no index file. The one writer spends about a fifth of its time on cache misses in the index, and a
+third on hot keys whose preparation is outdated. So 30 s needs several writers. Frequent bases that share their files
 would exceed the limit on uploads.
 
 ## Wrong guesses
@@ -111,6 +122,7 @@ would exceed the limit on uploads.
   exactly when the cluster wrote the most. They are now exempt, in pages of 4 MiB, and four files upload at once.
 - Rebuilding every value in parallel seemed the fastest replay. Storing deltas without their values took 3.0 and 3.1 µs for
   each event against 4.8 and 3.9 µs (`BenchmarkReplay`, busy machine). Now only the values that the engine needs are built.
+- Reading one page at a time seemed to limit the archiver. Over loopback, compression of ciphertext did. A distant archiver was not measured.
 - The first base after a purge request seemed enough. A killed archiver leaves files under the next point's number, which is
   where that base begins, so they survived. The base must now follow a point that was written after the request.
 - A list that began in a window older than the archive seemed to need no archive. The window can pass the archive's start during

@@ -57,7 +57,7 @@ func (s *archiveServer) ReadChanges(
 	if err := s.prepareRead(ctx, isApplied); err != nil {
 		return nil, err
 	}
-	// An archiver must keep up with the writes, and has only a few pages in progress.
+	// An archiver must keep up with the writes, and has only one page in progress.
 	step := s.Admission.StartExemptStep()
 	response, err := s.Backend.GetStore().ReadChanges(request)
 	step.FinishStep(len(response.GetPage()))

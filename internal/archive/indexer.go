@@ -87,6 +87,10 @@ func (x *indexer) startTable(buffer *pageBuffer, sequence int64) {
 		return
 	}
 	pages, sizeBytes, pending := buffer.pages, buffer.sizeBytes, &pendingTable{done: make(chan struct{})}
+	writer := &tableWriter{recipients: x.Recipients, encoder: tableEncoder}
+	if buffer == &x.current || len(buffer.tables) > 0 {
+		writer.encoder = fastEncoder
+	}
 	*buffer = pageBuffer{tables: append(buffer.tables, pending)}
 	x.builders.Go(func() error {
 		defer close(pending.done)
@@ -94,7 +98,6 @@ func (x *indexer) startTable(buffer *pageBuffer, sequence int64) {
 		if pending.err = err; err != nil {
 			return nil
 		}
-		writer := &tableWriter{recipients: x.Recipients}
 		writer.stored.Grow(sizeBytes + sizeBytes/16) // Ciphertext does not compress.
 		for _, event := range sortByKey(events) {
 			writer.appendEvent(event)

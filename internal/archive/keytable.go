@@ -29,7 +29,8 @@ type keyScan struct {
 
 // uploadKeys sets upload.base.Keys also after an error.
 func (a *archiver) uploadKeys(ctx context.Context, upload *baseUpload) error {
-	scan := &keyScan{archiver: a, upload: upload, writer: &tableWriter{recipients: a.Recipients}, nextKey: []byte{0}}
+	writer := &tableWriter{recipients: a.Recipients, encoder: tableEncoder}
+	scan := &keyScan{archiver: a, upload: upload, writer: writer, nextKey: []byte{0}}
 	for failureCount := 0; ; {
 		startKey := string(scan.nextKey)
 		err := scan.readStream(ctx)
@@ -95,7 +96,7 @@ func (s *keyScan) finishTable(ctx context.Context) error {
 	if err == nil {
 		sizeBytes := sumSizes(listTableFiles(s.upload.base.Keys))
 		s.progressLog.Do(func() { s.Logger.Info("uploading the keys of a base", "bytes", sizeBytes) })
-		s.writer = &tableWriter{recipients: s.Recipients}
+		s.writer = &tableWriter{recipients: s.Recipients, encoder: tableEncoder}
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
@@ -68,6 +69,7 @@ func appendComponentHashes(hashes []uint32, text []byte) []uint32 {
 // tableWriter builds the stored bytes of a table from events in key order.
 type tableWriter struct {
 	recipients encryption.Recipients
+	encoder    *zstd.Encoder
 	stored     bytes.Buffer
 	list       archivepb.BlockList
 	// block is nil while page is empty. Its LastKey refers to the last event.
@@ -104,7 +106,7 @@ func (w *tableWriter) finishBlock() {
 
 func (w *tableWriter) appendSection(content []byte) (stored []byte) {
 	offset := w.stored.Len()
-	w.compressed = tableEncoder.EncodeAll(content, w.compressed[:0])
+	w.compressed = w.encoder.EncodeAll(content, w.compressed[:0])
 	w.err = cmp.Or(w.err, encryptContent(&w.stored, w.recipients, w.compressed))
 	return w.stored.Bytes()[offset:]
 }

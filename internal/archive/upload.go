@@ -25,6 +25,8 @@ const (
 	// partBytes and changeFileBytes bound the content of a file, and so the memory of archivers and restores.
 	partBytes       = 16 << 20
 	changeFileBytes = 4 << 20
+	// smallPointFileCount is the number of files of a point that are compressed thoroughly.
+	smallPointFileCount = 2
 	// A base follows after maxBaseInterval, or once the changes have changesPerBase times its size and minChangeBytes.
 	// That bounds the replay of a restore, and adds a quarter to the uploads.
 	maxBaseInterval = 24 * time.Hour
@@ -35,14 +37,19 @@ const (
 	maxUploadAttemptCount  = 3
 )
 
-// The encoders are shared. NewWriter fails only for invalid options.
+// The encoders are shared. fastEncoder is for large points, with which the archiver might fall behind.
 var (
-	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(partConcurrency),
-		zstd.WithWindowSize(changeFileBytes/2))
-	// The key scan of a base is one more writer of tables.
-	tableEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(tableConcurrency+1),
-		zstd.WithWindowSize(2*blockBytes))
+	changeEncoder = newEncoder(zstd.SpeedDefault, changeFileBytes/2, smallPointFileCount)
+	tableEncoder  = newEncoder(zstd.SpeedDefault, 2*blockBytes, tableConcurrency+1) // One is for the keys of a base.
+	fastEncoder   = newEncoder(zstd.SpeedFastest, 2*blockBytes, tableConcurrency+partConcurrency)
 )
+
+func newEncoder(level zstd.EncoderLevel, windowBytes, concurrency int) *zstd.Encoder {
+	// It fails only for invalid options.
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithWindowSize(windowBytes),
+		zstd.WithEncoderConcurrency(concurrency))
+	return encoder
+}
 
 func encryptContent(output io.Writer, recipients encryption.Recipients, content []byte) error {
 	writer, err := recipients.NewWriter(output)
@@ -119,29 +126,40 @@ func (a *archiver) uploadChanges(ctx context.Context, point *archivepb.Point, ar
 	if point.Revision < archivedRevision {
 		return nil, fmt.Errorf("%w: the cluster is at revision %d, below %d", errGap, point.Revision, archivedRevision)
 	}
+	var request *archivepb.ReadChangesRequest
+	if point.Revision > archivedRevision {
+		request = &archivepb.ReadChangesRequest{MinRevision: archivedRevision + 1, MaxRevision: point.Revision}
+	}
 	uploads, ctx := newFileUploads(ctx)
-	sequence := a.getNextSequence()
-	startUpload := func(message *archivepb.ChangeFile) {
+	for sequence := a.getNextSequence(); ; {
+		message, encoder := &archivepb.ChangeFile{}, changeEncoder
+		for sizeBytes := 0; request != nil && sizeBytes < changeFileBytes; {
+			response, err := callHedged(ctx, a.CallTimeout, a.Client.ReadChanges, request)
+			if err == nil && response.ClusterId != point.ClusterId {
+				err = newTwoClustersError(point.ClusterId, response.ClusterId)
+			}
+			if err != nil {
+				return uploads.waitForFiles(err)
+			}
+			message.Pages, request = append(message.Pages, response.Page), response.Next
+			sizeBytes += len(response.Page)
+			a.indexer.addPage(response.Page)
+		}
+		if request == nil {
+			message.State = point.State
+		}
+		if len(uploads.files) >= smallPointFileCount {
+			encoder = fastEncoder
+		}
 		uploads.startUpload(func() (File, error) {
 			encoded, _ := proto.Marshal(message) // No field can fail.
-			return a.uploadFile(ctx, sequence, encoder.EncodeAll(encoded, make([]byte, 0, encoder.MaxEncodedSize(len(encoded)))))
+			compressed := encoder.EncodeAll(encoded, make([]byte, 0, encoder.MaxEncodedSize(len(encoded))))
+			return a.uploadFile(ctx, sequence, compressed)
 		})
-	}
-	message, sizeBytes := &archivepb.ChangeFile{}, 0
-	for page, err := range a.readPages(ctx, point.ClusterId, archivedRevision+1, point.Revision) {
-		if err != nil {
-			return uploads.waitForFiles(err)
+		if request == nil {
+			return uploads.waitForFiles(nil)
 		}
-		if sizeBytes > 0 && sizeBytes+len(page) > changeFileBytes {
-			startUpload(message)
-			message, sizeBytes = &archivepb.ChangeFile{}, 0
-		}
-		message.Pages, sizeBytes = append(message.Pages, page), sizeBytes+len(page)
-		a.indexer.addPage(page)
 	}
-	message.State = point.State
-	startUpload(message)
-	return uploads.waitForFiles(nil)
 }
 
 func newTwoClustersError(firstID, secondID uint64) error {
