@@ -20,6 +20,8 @@ type Filter struct {
 	Labels labels.Requirements
 	// Release, if not nil, must contain an object before or after a change.
 	Release *HelmRelease
+	// IncludesRecords exempts the records of Release from the exclusion of their type.
+	IncludesRecords bool
 	// ExcludedRefs are omitted, with the content of a Namespace or CRD. An empty Namespace or Name matches all.
 	ExcludedRefs []Ref
 	// ExcludedKeys are omitted. One that ends with a slash is a prefix.
@@ -41,6 +43,11 @@ func (f *Filter) HasTerms() bool {
 // HasSelector reports whether the filter depends on the metadata of objects.
 func (f *Filter) HasSelector() bool { return len(f.Labels) > 0 || f.Release != nil }
 
+// IsRecord reports whether ref is a record of Release.
+func (f *Filter) IsRecord(ref Ref) bool {
+	return f.Release != nil && f.Release.GetRecordNumber(ref) != 0
+}
+
 // ExcludesKey reports whether key is omitted, whatever its labels are.
 func (f *Filter) ExcludesKey(key string) bool {
 	return f.OnlyKeys != nil && !f.OnlyKeys[key] || f.MatchesExclusion(key)
@@ -53,6 +60,9 @@ func (f *Filter) MatchesExclusion(key string) bool {
 	}) ||
 		slices.ContainsFunc(f.ExcludedRefs, func(excluded Ref) bool {
 			ref := ParseKey(excluded.Prefix, key)
+			if f.IncludesRecords && excluded.Name == "" && f.IsRecord(ref) {
+				return false
+			}
 			return excluded.HasContent() && slices.Contains(ref.ListContainers(), excluded) || ref.Path == excluded.Path &&
 				(excluded.Name == "" || excluded.Name == ref.Name) && (excluded.Namespace == "" || excluded.Namespace == ref.Namespace)
 		})

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	helmNameAnnotation = "meta.helm.sh/release-name"
-	helmRecordPrefix   = "sh.helm.release.v1."
+	helmNameAnnotation   = "meta.helm.sh/release-name"
+	helmPolicyAnnotation = "helm.sh/resource-policy"
+	helmRecordPrefix     = "sh.helm.release.v1."
 	// maxHelmRecordBytes bounds the decompressed content of a record.
 	maxHelmRecordBytes = 64 << 20
 )
@@ -66,6 +67,20 @@ func FindHelmRelease(object *Object) (release HelmRelease, isFound bool) {
 		release = HelmRelease{annotations[helmNamespaceAnnotation], annotations[helmNameAnnotation]}
 	}
 	return release, release.Name != ""
+}
+
+// IsKeptByHelm reports whether object, which may be nil, has the policy under which Helm never deletes it.
+func IsKeptByHelm(object *Object) bool {
+	return object != nil &&
+		strings.EqualFold(strings.TrimSpace(object.Metadata.GetAnnotations()[helmPolicyAnnotation]), "keep")
+}
+
+// GetHelmStatus returns the status of record, or "" for nil.
+func GetHelmStatus(record *Object) string {
+	if record == nil {
+		return ""
+	}
+	return record.Metadata.GetLabels()["status"]
 }
 
 func (r HelmRelease) containsObject(object *Object) bool {
@@ -120,6 +135,7 @@ type HelmOperation struct {
 	Number uint64
 	// FirstRevision and LastRevision enclose its writes. LastRevision is zero while it is pending.
 	FirstRevision, LastRevision int64
+	HasFailed                   bool
 }
 
 // helmVerbs holds the command that gives a record each transient status.
@@ -134,8 +150,8 @@ func FindHelmOperations(writes []HelmWrite) (operations []HelmOperation) {
 	var pending *HelmOperation
 	for _, write := range writes {
 		var verb string
-		if write.Record != nil && !write.IsRestored {
-			verb = helmVerbs[write.Record.Metadata.GetLabels()["status"]]
+		if !write.IsRestored {
+			verb = helmVerbs[GetHelmStatus(write.Record)]
 		}
 		switch {
 		case pending == nil:
@@ -144,10 +160,12 @@ func FindHelmOperations(writes []HelmWrite) (operations []HelmOperation) {
 		case verb != "" || write.IsRestored:
 			pending.LastRevision, pending = write.Revision-1, nil
 		case write.Number == pending.Number:
+			pending.HasFailed = GetHelmStatus(write.Record) == "failed"
 			pending.LastRevision, pending = write.Revision, nil
 		}
 		if verb != "" {
-			operations = append(operations, HelmOperation{verb, write.Number, write.Revision, 0})
+			operations = append(operations,
+				HelmOperation{Verb: verb, Number: write.Number, FirstRevision: write.Revision})
 			pending = &operations[len(operations)-1]
 		}
 	}

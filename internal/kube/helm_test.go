@@ -24,10 +24,13 @@ func newHelmRecord(t *testing.T, status string, content []byte) *kube.Object {
 func TestFindHelmOperations(t *testing.T) {
 	// Each write is a Helm revision and a status. The revisions of the store are 10, 20 and so on.
 	for history, expected := range map[string]string{
-		"1 deployed, 2 pending-upgrade, 1 superseded, 2 deployed, 2 deployed": "[{upgrade 2 20 40}]",
-		"1 pending-install, 1 deployed, 1 uninstalling, 1 absent":             "[{install 1 10 20} {uninstall 1 30 40}]",
-		"2 pending-upgrade, 3 pending-rollback, 1 superseded":                 "[{upgrade 2 10 19} {rollback 3 20 0}]",
-		"2 pending-upgrade, 2 restored, 2 absent":                             "[{upgrade 2 10 19}]",
+		"1 deployed, 2 pending-upgrade, 1 superseded, 2 deployed, 2 deployed": "[{upgrade 2 20 40 false}]",
+		"1 pending-install, 1 deployed, 1 uninstalling, 1 absent": "" +
+			"[{install 1 10 20 false} {uninstall 1 30 40 false}]",
+		"2 pending-upgrade, 3 pending-rollback, 1 superseded": "" +
+			"[{upgrade 2 10 19 false} {rollback 3 20 0 false}]",
+		"2 pending-upgrade, 2 restored, 2 absent": "[{upgrade 2 10 19 false}]",
+		"2 pending-upgrade, 2 failed":             "[{upgrade 2 10 20 true}]",
 	} {
 		var writes []kube.HelmWrite
 		for index, text := range strings.Split(history, ", ") {

@@ -161,13 +161,21 @@ func (m *merger) mergeChildren(path FieldPath, nodes [sideCount]*mergeNode) (mer
 	if !isOrdered && shape == shapeList {
 		return nil, false
 	}
+	// An element whose merge key was changed, such as the number of a named port, has another id and the same label. If
+	// only the base version has that id, the element has been changed again.
+	transientNodes := map[string]*mergeNode{}
+	for _, versions := range children {
+		if versions[sideOld] == nil && versions[sideLive] == nil {
+			transientNodes[versions[sideBase].label] = versions[sideBase]
+		}
+	}
 	var results []*mergeNode
 	for _, id := range order {
-		versions, childPath := children[id], path
-		if label := cmp.Or(versions[sideLive], versions[sideOld]).label; label != "" {
-			childPath = append(slices.Clip(path), label)
+		versions := children[id]
+		if versions[sideBase] == nil && versions[sideLive] == nil {
+			versions[sideBase] = transientNodes[versions[sideOld].label]
 		}
-		if result := m.mergeNodes(childPath, versions); result != nil {
+		if result := m.mergeNodes(m.getChildPath(path, versions), versions); result != nil {
 			results = append(results, result)
 		}
 	}
@@ -178,6 +186,21 @@ func (m *merger) mergeChildren(path FieldPath, nodes [sideCount]*mergeNode) (mer
 		slices.SortFunc(results, compareNodes)
 	}
 	return m.document.joinNodes(sample, results), true
+}
+
+// getChildPath returns the path of a child of path. A renamed element has its live name, unless its old one is kept.
+func (m *merger) getChildPath(path FieldPath, versions [sideCount]*mergeNode) FieldPath {
+	old, label := versions[sideOld], cmp.Or(versions[sideLive], versions[sideOld]).label
+	if label == "" {
+		return path
+	}
+	if old != nil && old.label != label && strings.Trim(old.label, "[0123456789]") != "" {
+		oldPath := append(slices.Clip(path), old.label)
+		if slices.ContainsFunc(m.keptPaths, func(kept FieldPath) bool { return kept.HasPrefix(oldPath) }) {
+			return oldPath
+		}
+	}
+	return append(slices.Clip(path), label)
 }
 
 // mergeOrders returns the ids of the old and the live version. They have the live order, unless the reverted change has

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 	appsv1 "k8s.io/api/apps/v1"
+	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"sigs.k8s.io/yaml"
 
@@ -44,8 +45,7 @@ func TestRevertMergesFields(t *testing.T) {
 	const mount, volume = "volumeMounts: [{name: data, mountPath: /data}]", ", volumes: [{name: data}]"
 	c, e := formatContainer, formatEnv
 	const sidecar = "containers: [{name: web, image: b}, {name: log, image: l}]"
-	// expected is the result or, if it ends with a period, the conflict.
-	tests := map[string]struct{ old, base, live, keep, expected string }{
+	tests := map[string]mergeTest{
 		"scalar": {c("image: a"), c("image: b"), c("image: b, tty: true"), "", c("image: a, tty: true")},
 		"changed again": {
 			c("image: a"), c("image: b"), c("image: c"), "", "containers[web].image has been changed again.",
@@ -87,31 +87,111 @@ func TestRevertMergesFields(t *testing.T) {
 			c("resources: {limits: {cpu: 3}, requests: {cpu: 2}}"), "", "more cpu than its limit.",
 		},
 		"absent volume": {c(""), c("") + volume, c(mount) + volume, "", "would mount the absent volume data."},
+		"two volume types": {
+			"volumes: [{name: v, configMap: {name: a}}]", "volumes: [{name: v, secret: {secretName: a}}]",
+			"volumes: [{name: v, emptyDir: {}}]", "", "volume v would have 2 types.",
+		},
+		"two handlers": {
+			c("livenessProbe: {grpc: {port: 1}}"), c("livenessProbe: {tcpSocket: {port: 1}}"),
+			c("livenessProbe: {exec: {command: [a]}}"), "", "a probe of container web would have 2 types.",
+		},
+		"no handler": {
+			c("lifecycle: {preStop: {sleep: {seconds: 1}}}"), c("lifecycle: {preStop: {exec: {command: [a]}}}"),
+			c("lifecycle: {preStop: {exec: {command: [a]}}}"), "[web].lifecycle.preStop.sleep", "would have 0 types.",
+		},
+		"no container": {c("image: b"), sidecar, "containers: [{name: log, image: l}]", "", "have no container."},
 		"inlined struct": {
 			"volumes: [{name: v, configMap: {name: a}}]", "volumes: [{name: v, configMap: {name: b}}]",
 			"volumes: [{name: v, configMap: {name: b, optional: true}}]", "",
 			"volumes: [{name: v, configMap: {name: a, optional: true}}]",
 		},
 	}
-	runWithEachEncoding(t, func(t *testing.T, f *fixture) {
-		for name, test := range tests {
-			request := f.putVersions(parsePodSpec(t, test.old), parsePodSpec(t, test.base), parsePodSpec(t, test.live))
-			if test.keep != "" {
-				request.KeptFields = []kube.FieldPattern{"spec.template.spec.containers" + kube.FieldPattern(test.keep)}
-			}
-			planned := f.makePlan(client.SelectPrefix(""), request)
-			if conflict, isConflict := strings.CutSuffix(test.expected, "."); isConflict {
-				requireDecision(t, planned, kube.ActionConflict, conflict)
-				continue
-			}
-			require.NoError(t, f.applyPlan(planned), name)
-			// The bytes are those that the API server would store, or its next status update would look like a change.
-			expected, actual := f.encodeObject(parsePodSpec(t, test.expected)), f.getValue(deploymentKey)
-			require.True(t, newEntry(t, actual).IsEquivalent(newEntry(t, expected)), "%s: %s\n%q\n%q", name,
-				planned.Steps[0].Details, actual, expected)
-			requireDecision(t, f.makePlan(client.SelectPrefix(""), request), kube.ActionUnchanged, "")
-		}
+	runWithEachEncoding(t, func(t *testing.T, f *fixture) { runMergeTests(t, f, tests) })
+}
+
+// Without managedFields, only protobuf has other merge keys than the name.
+func TestRevertFollowsChangedMergeKeys(t *testing.T) {
+	formatMount := func(path string) string {
+		return "containers: [{name: web, volumeMounts: [{name: data, mountPath: " + path + "}]}], " +
+			"volumes: [{name: data}]"
+	}
+	formatPort := func(name string, number int, image string) string {
+		return fmt.Sprintf("containers: [{name: web, image: %s, ports: [{name: %s, containerPort: %d}]}]",
+			image, name, number)
+	}
+	m, p := formatMount, formatPort
+	runMergeTests(t, startFixture(t), map[string]mergeTest{
+		"changed merge key": {m("/a"), m("/b"), m("/b"), "", m("/a")},
+		"merge key changed again": {
+			m("/a"), m("/b"), m("/c"), "", "volumeMounts[data] has been changed again.",
+		},
+		"kept merge key": {
+			p("http", 1, "a"), p("http", 2, "b"), p("http", 3, "b"), "[web].ports[http]", p("http", 3, "a"),
+		},
+		"kept by old name": {
+			p("http", 1, "a"), p("web", 1, "b"), p("web", 1, "b"), "[web].ports[http]", p("web", 1, "a"),
+		},
+		"repeated port name": {
+			p("http", 1, "a"), "containers: [{name: web, image: a}]", p("http", 2, "a"), "", "the name http.",
+		},
 	})
+}
+
+// mergeTest has the arguments of parsePodSpec. expected is the result or, if it ends with a period, the conflict.
+type mergeTest struct{ old, base, live, keep, expected string }
+
+func runMergeTests(t *testing.T, f *fixture, tests map[string]mergeTest) {
+	for name, test := range tests {
+		request := f.putVersions(parsePodSpec(t, test.old), parsePodSpec(t, test.base), parsePodSpec(t, test.live))
+		if test.keep != "" {
+			request.KeptFields = []kube.FieldPattern{"spec.template.spec.containers" + kube.FieldPattern(test.keep)}
+		}
+		planned := f.makePlan(client.SelectPrefix(""), request)
+		if conflict, isConflict := strings.CutSuffix(test.expected, "."); isConflict {
+			requireDecision(t, planned, kube.ActionConflict, conflict)
+			continue
+		}
+		require.NoError(t, f.applyPlan(planned), name)
+		// The bytes are those that the API server would store, or its next status update would look like a change.
+		expected, actual := f.encodeObject(parsePodSpec(t, test.expected)), f.getValue(deploymentKey)
+		require.True(t, newEntry(t, actual).IsEquivalent(newEntry(t, expected)), "%s: %s\n%q\n%q", name,
+			planned.Steps[0].Details, actual, expected)
+		requireDecision(t, f.makePlan(client.SelectPrefix(""), request), kube.ActionUnchanged, "")
+	}
+}
+
+func TestRevertRefusesInvalidCombinations(t *testing.T) {
+	f := startFixture(t)
+	old, base := newDeployment("web:1", 1), newDeployment("web:1", 2)
+	old.Spec.Strategy.RollingUpdate = &appsv1.RollingUpdateDeployment{}
+	base.Spec.Strategy.Type = appsv1.RecreateDeploymentStrategyType
+	request := f.putVersions(old, base, base)
+	request.KeptFields = []kube.FieldPattern{"spec.strategy.type"}
+	requireDecision(t, f.makePlan(client.SelectKey(deploymentKey), request), kube.ActionConflict, "have rollingUpdate")
+
+	const key, ports = "/registry/services/specs/shop/web", "clusterIP: 10.0.0.1, ports: [{name: a, port: 1}"
+	for expected, specs := range map[string][3]string{
+		"fields of a LoadBalancer": {
+			"type: ClusterIP, " + ports + "]", "type: LoadBalancer, " + ports + "]",
+			"type: LoadBalancer, loadBalancerSourceRanges: [10.0.0.0/8], " + ports + "]",
+		},
+		"port 2 would have no nodePort": {
+			"type: NodePort, clusterIP: 10.0.0.1, ports: [{name: a, port: 1, nodePort: 30001}]",
+			"type: ClusterIP, " + ports + "]", "type: ClusterIP, " + ports + ", {name: b, port: 2}]",
+		},
+		"it would have no port": {
+			ports + "]", ports + ", {name: b, port: 2}]", "clusterIP: 10.0.0.1, ports: [{name: b, port: 2}]",
+		},
+	} {
+		var revisions []int64
+		for _, spec := range specs {
+			service := &corev1.Service{ObjectMeta: kubetest.NewMetadata("web")}
+			require.NoError(t, yaml.UnmarshalStrict([]byte("{"+spec+"}"), &service.Spec))
+			revisions = append(revisions, f.putObject(key, service))
+		}
+		planned := f.makePlan(client.SelectKey(key), kube.Request{Revision: revisions[0], LastReverted: revisions[1]})
+		requireDecision(t, planned, kube.ActionConflict, expected)
+	}
 }
 
 func newEntry(t *testing.T, value string) *kube.Entry {

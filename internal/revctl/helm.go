@@ -91,6 +91,9 @@ func (a *app) alignWithHelm(ctx context.Context, selected *target, options *rest
 	case options.isRevert && request.LastReverted == 0 && len(operations) == 0:
 		return fmt.Errorf("%s: the history window has no install, upgrade, rollback or uninstall", selected)
 	case options.isRevert && request.LastReverted == 0:
+		if err := refuseRollbackOfFailure(selected, operations); err != nil {
+			return err
+		}
 		request.LastReverted = operations[len(operations)-1].FirstRevision
 		request.Revision = request.LastReverted - 1
 	}
@@ -98,7 +101,7 @@ func (a *app) alignWithHelm(ctx context.Context, selected *target, options *rest
 	if err != nil {
 		return err
 	}
-	request.Prune = true
+	request.Prune, selected.filter.IncludesRecords = true, true
 	for _, operation := range operations {
 		if !operation.Overlaps(request.Revision+1, cmp.Or(request.LastReverted, window.Revision)) {
 			continue
@@ -116,13 +119,26 @@ func (a *app) alignWithHelm(ctx context.Context, selected *target, options *rest
 	return nil
 }
 
+// refuseRollbackOfFailure fails if the last of operations may be the second half of "helm upgrade --atomic". The
+// records do not show whether one command or two have made the upgrade and its rollback.
+func refuseRollbackOfFailure(selected *target, operations []kube.HelmOperation) error {
+	upgrade, rollback := operations[max(len(operations)-2, 0)], operations[len(operations)-1]
+	if upgrade.Verb != "upgrade" || !upgrade.HasFailed || rollback.Verb != "rollback" {
+		return nil
+	}
+	return fmt.Errorf("the last operation is a rollback after the failed upgrade to Helm revision %[1]d, so give "+
+		"revisions:\n  revctl revert %[2]d..%[3]d %[4]s  undoes both\n"+
+		"  revctl revert %[3]d %[4]s  undoes the rollback, and so deploys the failed release again",
+		upgrade.Number, upgrade.FirstRevision, rollback.FirstRevision, selected)
+}
+
 // explainHelmSteps adds the remedy to a record's conflict, and warns if a revert writes a release without its records.
 func (a *app) explainHelmSteps(selected *target, options restoreOptions, planned *apply.Plan) {
 	release, isNoted := selected.filter.Release, map[kube.HelmRelease]bool{}
 	for _, step := range planned.Steps {
 		owner, isOwned := kube.FindHelmRelease(cmp.Or(step.Source, step.Live).GetObject())
 		switch {
-		case release != nil && step.Action == kube.ActionConflict && release.GetRecordNumber(step.Ref) != 0:
+		case step.Action == kube.ActionConflict && selected.filter.IsRecord(step.Ref):
 			step.SetAction(kube.ActionConflict,
 				"the release has been changed again; revert that operation too, or use restore (%s)",
 				strings.Join(step.Details, "; "))

@@ -39,6 +39,9 @@ func (a *app) newRevertCommand() *cobra.Command {
 	options.registerFlags(command)
 	options.registerUpdateFlags(command)
 	a.runOnHistory(command, func() bool { return true }, func(ctx context.Context, arguments []string) error {
+		if joined := strings.Join(arguments, " "); revisionRangePattern.MatchString(joined) {
+			arguments = []string{joined} // As in "363 .. 370".
+		}
 		first := strings.Join(arguments[:min(len(arguments), 1)], "")
 		if match := revisionRangePattern.FindStringSubmatch(first); match != nil {
 			if err := a.setRevertedRange(ctx, &options.request, match[1], match[2]); err != nil {

@@ -37,7 +37,8 @@ func TestRevertOfPlainKeys(t *testing.T) {
 	require.Equal(t, "bad", term.listValues("changed")["changed"])
 	for arguments, expectedText := range map[string]string{
 		"": "give a revision", "2...3": "expected one number or FIRST..LAST", "2,3": "expected one number",
-		"0": "expected a positive revision", "2..9999": "revision 9999", "-n shop": "give a revision",
+		"2 .. 9998": "revision 9998",
+		"0":         "expected a positive revision", "2..9999": "revision 9999", "-n shop": "give a revision",
 		"secrets -n shop": "is a set of objects", "absent": "not found", "2 --keep=": "is no field",
 		"--helm-release web": "its record in namespace default was not found", "--helm-release=": "is empty",
 		"--helm-release web -l a=b": "takes no TARGET",
@@ -104,7 +105,8 @@ func TestPlanShowsValuesAndHidesSecrets(t *testing.T) {
 	)
 	output = term.requireSuccess("restore secret/db -n shop --revision %d --yes --wait 0 --keep %s", revision,
 		`.data,{.metadata.labels.example\.com/tier}`)
-	require.Contains(t, output, "keeps data.password, metadata.labels.example.com/tier; metadata.annotations.copy")
+	require.Contains(t, output,
+		"keeps data.password, metadata.labels.example.com/tier unchanged; metadata.annotations.copy")
 	require.Regexp(t, "(?s)dGhpcmQ=.*copy: first.*tier: c", term.requireSuccess("get secret/db -n shop --show-secrets"))
 }
 

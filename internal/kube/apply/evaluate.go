@@ -69,6 +69,13 @@ func (e *evaluation) evaluateRemoval(ctx context.Context, step *plan.Step) {
 	case reason != "":
 		step.SetAction(kube.ActionSkip, "%s", reason)
 		return
+	case !e.request.Prune && step.Ref.HasContent():
+		step.SetAction(kube.ActionSkip, "created after revision %d; \"revctl history\" shows when it existed",
+			step.ReadRevision)
+		return
+	case e.request.Filter.Release != nil && kube.IsKeptByHelm(step.Live.Object):
+		step.SetAction(kube.ActionSkip, "its helm.sh/resource-policy is keep")
+		return
 	case !e.request.Prune:
 		step.SetAction(kube.ActionSkip, "created after revision %d; --prune deletes it", step.ReadRevision)
 		return

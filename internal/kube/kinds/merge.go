@@ -1,13 +1,10 @@
 package kinds
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
-
-	corev1 "k8s.io/api/core/v1"
 
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/plan"
@@ -45,78 +42,18 @@ func (*Evaluation) CheckMerge(_ context.Context, step *plan.Step) {
 
 // checkMergedObject refuses the known ways in which the parts of two valid versions form an invalid one.
 func checkMergedObject(step *plan.Step) {
-	if reason := findInconsistency(step.Ref, step.Source); reason != "" {
-		step.SetAction(kube.ActionConflict, "with the retained fields, %s; change it through the API", reason)
+	// The API server has accepted the live version, which may have fields that the linked libraries do not know.
+	accepted := listInconsistencies(step.Ref, step.MergedLive)
+	reasons := slices.DeleteFunc(listInconsistencies(step.Ref, step.Source),
+		func(reason string) bool { return slices.Contains(accepted, reason) })
+	if len(reasons) > 0 {
+		step.SetAction(kube.ActionConflict, "with the retained fields, %s; change it through the API", reasons[0])
 	} else if fields := step.RetainedFields; len(fields) > maxRetainedFields {
-		step.AddDetail("keeps %s and %d more", strings.Join(fields[:maxRetainedFields], ", "),
+		step.AddDetail("keeps %s and %d more unchanged", strings.Join(fields[:maxRetainedFields], ", "),
 			len(fields)-maxRetainedFields)
 	} else if len(fields) > 0 {
-		step.AddDetail("keeps %s", strings.Join(fields, ", "))
+		step.AddDetail("keeps %s unchanged", strings.Join(fields, ", "))
 	}
-}
-
-func findInconsistency(ref kube.Ref, version *kube.Entry) string {
-	if ref.IsCustom() {
-		return ""
-	} else if ref.Path == kube.PathServices {
-		return findServiceInconsistency(kube.ConvertEntry[corev1.Service](version).Spec)
-	}
-	type workloadSpec struct {
-		Template corev1.PodTemplateSpec `json:"template"`
-	}
-	spec := kube.ConvertEntry[struct {
-		Spec struct {
-			workloadSpec
-			JobTemplate struct {
-				Spec workloadSpec `json:"spec"`
-			} `json:"jobTemplate"`
-			ClaimTemplates []corev1.PersistentVolumeClaim `json:"volumeClaimTemplates"`
-			MinReplicas    int32                          `json:"minReplicas"`
-			MaxReplicas    int32                          `json:"maxReplicas"`
-		} `json:"spec"`
-	}](version).Spec
-	if spec.MinReplicas > spec.MaxReplicas {
-		return "minReplicas would exceed maxReplicas"
-	}
-	pod := spec.Template.Spec
-	for _, claim := range spec.ClaimTemplates {
-		pod.Volumes = append(pod.Volumes, corev1.Volume{Name: claim.Name})
-	}
-	return cmp.Or(findPodInconsistency(pod), findPodInconsistency(spec.JobTemplate.Spec.Template.Spec))
-}
-
-func findServiceInconsistency(spec corev1.ServiceSpec) string {
-	isUsed := map[string]bool{}
-	for _, port := range spec.Ports {
-		if isUsed[port.Name] || port.Name == "" && len(spec.Ports) > 1 {
-			return "the names of its ports would not be unique"
-		} else if port.NodePort != 0 && spec.Type == corev1.ServiceTypeClusterIP {
-			return fmt.Sprintf("port %d would have a nodePort, which the type ClusterIP forbids", port.Port)
-		}
-		isUsed[port.Name] = true
-	}
-	return ""
-}
-
-func findPodInconsistency(pod corev1.PodSpec) string {
-	for _, container := range slices.Concat(pod.InitContainers, pod.Containers) {
-		for _, mount := range container.VolumeMounts {
-			if !slices.ContainsFunc(pod.Volumes, func(volume corev1.Volume) bool { return volume.Name == mount.Name }) {
-				return fmt.Sprintf("container %s would mount the absent volume %s", container.Name, mount.Name)
-			}
-		}
-		for _, variable := range container.Env {
-			if variable.Value != "" && variable.ValueFrom != nil {
-				return fmt.Sprintf("variable %s would have both value and valueFrom", variable.Name)
-			}
-		}
-		for name, limit := range container.Resources.Limits {
-			if limit.Cmp(container.Resources.Requests[name]) < 0 {
-				return fmt.Sprintf("container %s would request more %s than its limit", container.Name, name)
-			}
-		}
-	}
-	return ""
 }
 
 // CheckKeptFields fails if a pattern names no field, although steps would update an object, because a mistyped field

@@ -43,7 +43,11 @@ func (s *Step) selectReverted(g *graph.Graph, request kube.Request) (isSelected 
 		if created == nil || live == nil || isDeletedInRange(created) {
 			return false
 		}
-		if s.MergedLive = live.GetLastVersion(); !s.MergedLive.IsEquivalent(endVersion) {
+		s.MergedLive = live.GetLastVersion()
+		// "helm test" writes its results to the record. A later operation would have changed the status.
+		isSameRecord := request.Filter.IsRecord(live.Ref) && created.GetLast() == live &&
+			kube.GetHelmStatus(s.MergedLive.Object) == kube.GetHelmStatus(endVersion.GetObject())
+		if !isSameRecord && !s.MergedLive.IsEquivalent(endVersion) {
 			s.MergeRefusal = "it was created in the reverted revisions, and has been changed since; " +
 				"exclude it, and delete it with kubectl"
 		}
@@ -124,6 +128,9 @@ func (s *Step) mergeSource(request kube.Request) {
 	}
 	var keptPaths []kube.FieldPath
 	keptPaths, s.MatchedPatterns = kube.MatchPatterns(request.KeptFields, old.Object, live.Object)
+	if request.Filter.IsRecord(s.Ref) {
+		keptPaths = nil // Helm stores the status both in the data and in a label.
+	}
 	hasLaterChange := !base.IsEquivalent(live) || s.Ref.IsCustom() && !kube.HasEqualStatus(base.Object, live.Object)
 	if !hasLaterChange && len(keptPaths) == 0 {
 		return

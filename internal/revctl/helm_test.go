@@ -1,0 +1,82 @@
+package revctl_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	corev1 "k8s.io/api/core/v1"
+
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+)
+
+const revertRelease = "revert --helm-release web -n shop --yes --wait 0 "
+
+func (term *terminal) putHelmRecord(number int, status, content string) (revision int64) {
+	name := fmt.Sprint("sh.helm.release.v1.web.v", number)
+	record := &corev1.Secret{
+		ObjectMeta: kubetest.NewMetadata(name), Data: map[string][]byte{"release": []byte(status + content)},
+	}
+	record.Labels = map[string]string{"status": status}
+	return term.putValue("/registry/secrets/shop/"+name, kubetest.Encode(record))
+}
+
+func (term *terminal) putReleaseConfigMap(name, version, policy string) {
+	configMap := &corev1.ConfigMap{ObjectMeta: kubetest.NewMetadata(name), Data: map[string]string{"version": version}}
+	configMap.Labels = map[string]string{"version": version}
+	configMap.Annotations = map[string]string{
+		"meta.helm.sh/release-name": "web", "meta.helm.sh/release-namespace": "shop", "helm.sh/resource-policy": policy,
+	}
+	term.putValue("/registry/configmaps/shop/"+name, kubetest.Encode(configMap))
+}
+
+// startUpgrade installs a release, and writes the objects of an upgrade. It returns the first revision of the latter.
+func startUpgrade(t *testing.T) (term *terminal, revision int64) {
+	term = startTerminal(t, localcluster.Config{})
+	term.putNamespace("shop", "shop")
+	term.putReleaseConfigMap("settings", "good", "")
+	term.putHelmRecord(1, "deployed", "")
+	revision = term.putHelmRecord(2, "pending-upgrade", "")
+	term.putReleaseConfigMap("settings", "bad", "")
+	term.putReleaseConfigMap("kept", "bad", "keep")
+	return term, revision
+}
+
+func TestRevertOfReleaseWritesWholeRecords(t *testing.T) {
+	for _, flags := range []string{"", "--keep data", "--keep metadata.labels", "--exclude secrets"} {
+		t.Run(flags, func(t *testing.T) {
+			term, _ := startUpgrade(t)
+			expectedRecords := term.listValues("/registry/secrets/shop/sh.helm.release.v1.web.v1")
+			term.putHelmRecord(1, "superseded", "")
+			term.putHelmRecord(2, "deployed", "")
+			term.putHelmRecord(2, "deployed", " with the results of helm test")
+
+			require.Contains(t, term.requireSuccess(revertRelease+"%s", flags), "its helm.sh/resource-policy is keep")
+			require.Equal(t, expectedRecords, term.listValues("/registry/secrets/"))
+			require.Len(t, term.listValues("/registry/configmaps/"), 2)
+		})
+	}
+}
+
+func TestRevertAfterAtomicUpgradeNeedsRevisions(t *testing.T) {
+	term, upgradeRevision := startUpgrade(t)
+	term.putHelmRecord(2, "failed", "")
+	rollbackRevision := term.putHelmRecord(3, "pending-rollback", "")
+	term.putReleaseConfigMap("settings", "good", "")
+	term.putHelmRecord(1, "superseded", "")
+	term.putHelmRecord(3, "deployed", "")
+
+	revisions := fmt.Sprint(upgradeRevision, "..", rollbackRevision)
+	term.requireFailure("revctl revert "+revisions+" --helm-release web -n shop  undoes both", revertRelease)
+	term.requireSuccess(revertRelease+"%s", revisions)
+	require.Len(t, term.listValues("/registry/secrets/"), 1)
+	require.Contains(t, term.requireSuccess("get cm/settings -n shop"), "version: good")
+}
+
+func TestRestoreBeforeCreationOfNamespaceSuggestsNoPrune(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	term.putNamespace("shop", "shop")
+	require.Contains(t, term.executeCommand(nil, "restore namespace/shop --revision 1").stdout,
+		`"revctl history" shows when it existed`)
+}
