@@ -25,6 +25,7 @@ const (
 // These patterns avoid parsing megabytes of YAML. The first also matches the namespaces that an object only refers to.
 var (
 	manifestNamespacePattern = regexp.MustCompile(`namespace["']?\s*:\s*["']?([a-z0-9-]+)(:?)`)
+	namespaceKindPattern     = regexp.MustCompile(`kind["']?\s*:\s*["']?Namespace\b`)
 	manifestKindPattern      = regexp.MustCompile(`(?m)^kind: *["']?(\w+)`)
 	manifestVersionPattern   = regexp.MustCompile(`(?m)^apiVersion: *["']?([\w./-]+)`)
 )
@@ -97,6 +98,10 @@ func (r HelmRelease) FindScope(record *Object) HelmScope {
 	var content struct{ Manifest string }
 	reader, err := gzip.NewReader(base64.NewDecoder(base64.StdEncoding, bytes.NewReader(encoded)))
 	if err != nil || json.NewDecoder(io.LimitReader(reader, maxHelmRecordBytes)).Decode(&content) != nil {
+		return HelmScopeAll
+	}
+	// HelmScopeClusterScoped omits other Namespaces.
+	if namespaceKindPattern.MatchString(content.Manifest) {
 		return HelmScopeAll
 	}
 	for _, match := range manifestNamespacePattern.FindAllStringSubmatch(content.Manifest, -1) {

@@ -66,6 +66,7 @@ func FuzzHelmRecord(f *testing.F) {
 		for _, document := range documents {
 			require.Greater(t, findScope(service+manifest+"\n---\n"+document), kube.HelmScopeNamespace)
 		}
+		require.Equal(t, kube.HelmScopeAll, findScope(service+"---\napiVersion: v1\nkind: Namespace\n---\n"+manifest))
 		require.Equal(t, kube.HelmScopeAll, findScope("namespace: other\n---\n"+manifest))
 		require.Equal(t, kube.HelmScopeAll, release.FindScope(newHelmRecord(t, "deployed", []byte("?"+manifest))))
 	})

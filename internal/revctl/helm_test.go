@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
@@ -72,6 +73,28 @@ func TestRevertAfterAtomicUpgradeNeedsRevisions(t *testing.T) {
 	term.requireSuccess(revertRelease+"%s", revisions)
 	require.Len(t, term.listValues("/registry/secrets/"), 1)
 	require.Contains(t, term.requireSuccess("get cm/settings -n shop"), "version: good")
+}
+
+func TestRevertOfUninstallRecreatesContentOfItsNamespace(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	term.putNamespace("shop", "shop")
+	const namespaceKey = "/registry/namespaces/team"
+	namespace := &corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: "team", UID: "team"}}
+	namespace.Annotations = map[string]string{
+		"meta.helm.sh/release-name": "web", "meta.helm.sh/release-namespace": "shop",
+	}
+	term.putValue(namespaceKey, kubetest.Encode(namespace))
+	term.putConfigMap("team/manual", "", "data")
+	term.putHelmRecord(1, "deployed", "")
+	term.putHelmRecord(1, "uninstalling", "")
+	namespace.DeletionTimestamp = new(metav1.Now())
+	term.putValue(namespaceKey, kubetest.Encode(namespace))
+	term.deletePrefix("/registry/secrets/")
+	term.deletePrefix("/registry/configmaps/")
+	term.deletePrefix(namespaceKey)
+
+	require.Contains(t, term.requireSuccess(revertRelease), "Plan: 3 create.")
+	require.Contains(t, term.listValues("/registry/configmaps/"), "/registry/configmaps/team/manual")
 }
 
 func TestRestoreBeforeCreationOfNamespaceSuggestsNoPrune(t *testing.T) {

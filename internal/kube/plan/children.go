@@ -84,7 +84,8 @@ func (p *Planner) coversChild(parent *Step, child graph.Link) bool {
 	if child.Relation != graph.Container {
 		return kube.ExcludedResources[child.Ref.Path] == ""
 	}
-	if !parent.IsSelected || parent.isIncluded {
+	// A release that deletes its Namespace or CRD also deletes the content that others have created.
+	if !parent.IsSelected || parent.isIncluded || filter.Release != nil {
 		return true
 	}
 	if !parent.IsNamed && !selection.SelectsKey(child.Key) {
