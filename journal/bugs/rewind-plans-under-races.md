@@ -19,6 +19,8 @@
 | 4070531 | A selected dependent was skipped, although its owner was recreated | The order of evaluation followed the old references of a live object, which closed a cycle | Only owners that the plan recreates are ordered |
 | 5048989 | An undone restore's object returned with its owner | The scan took the prune for older than the cascade, and did not read the deletion that it reinstated | Any listed prune extends that read |
 | 5087666 | A repetition with `--include` wrote a controlled object | The included object, live by then, no longer gave its children their base revision | It does, like a selected one |
+| 6030204 | An operator's replacement returned instead of the original Secret | The original had a second owner, and so a later base revision | An object is in the cascade of each of its deleted owners |
+| 6042077 | `undelete --repeat-work` ran a finished Pod again | A grandparent's earlier base revision looked like the revision of a restore | Only `restore` gives an old status |
 | `incident` 267 | `--overwrite-recreated` omitted a child that was still terminating, with exit code 0 | An overwritten owner was no longer checked for unfinished deletions | It is a conflict, as for a recreated owner |
 | `incident` 4224 | An overwritten StatefulSet gave its added replicas empty claims | Adapters ignored objects whose name was taken | It gets their claims, like a restored one |
 

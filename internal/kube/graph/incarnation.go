@@ -145,8 +145,13 @@ func (i *Incarnation) IsCascadeRunningAt(revision int64) bool {
 // IsReplacementOf reports whether one cascade deleted first original, which has the same key, and then the object.
 // A controller with a stale cache replaces what the garbage collector deletes.
 func (i *Incarnation) IsReplacementOf(original *Incarnation) bool {
-	return i.IsCascaded && original.BaseRevision == i.BaseRevision &&
-		original.findCascadeEntry() < i.findCascadeEntry()
+	// The base revision of an object with several owners is that of the last, but each one's cascade includes it.
+	isInCascade := original.BaseRevision == i.BaseRevision || original.IsCascaded &&
+		slices.ContainsFunc(original.Parents, func(parent Link) bool {
+			return parent.Relation == Owner && parent.BaseRevision == i.BaseRevision &&
+				parent.IsDeletedAt(original.DeletionRevision) && original.GetFirst() != i.GetFirst()
+		})
+	return i.IsCascaded && isInCascade && original.findCascadeEntry() < i.findCascadeEntry()
 }
 
 // findCascadeEntry returns the revision in which the object's cascade first deleted it. That cascade can also delete

@@ -83,7 +83,8 @@ func (e *Evaluation) RecreateObject(ctx context.Context, step *plan.Step) ([]byt
 // restoresOldStatus reports whether request asks for the status that the step's absent object had at an earlier
 // revision.
 func restoresOldStatus(request kube.Request, step *plan.Step) bool {
-	return request.RepeatWork && step.IsSelected && step.ReadRevision < step.Deleted.BaseRevision
+	return request.RepeatWork && !request.Undelete && step.IsSelected &&
+		step.ReadRevision < step.Deleted.BaseRevision
 }
 
 // getStatusSource returns the version with whose status the step recreates its object.
