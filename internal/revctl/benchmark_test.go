@@ -35,7 +35,8 @@ const (
 	objectsPerNamespace      = 1000
 	operationsPerTransaction = 100
 	// largeNamespaceCount namespaces' worth of objects are in the Namespace "team-0".
-	largeNamespaceCount = 10
+	largeNamespaceCount        = 10
+	clusterScopedResourceCount = 50
 )
 
 // getFirstIndex returns the index of the first object of a namespace other than team-0.
@@ -91,6 +92,23 @@ func writeAll(b *testing.B, connection *clientv3.Client, count int, newOperation
 	require.NoError(b, group.Wait())
 }
 
+// deleteStuckNamespace deletes team-8, which the finalizers of its Services hold.
+func deleteStuckNamespace(b *testing.B, connection *clientv3.Client) {
+	namespace := &corev1.Namespace{ObjectMeta: kubetest.NewMetadata("team-8")}
+	namespace.Namespace, namespace.DeletionTimestamp = metav1.NamespaceNone, new(metav1.Now())
+	writeAll(b, connection, 1,
+		func(int) clientv3.Op { return newObjectPut("/registry/namespaces/team-8", namespace) })
+	writeAll(b, connection, objectsPerNamespace, func(offset int) clientv3.Op {
+		key, object := newBenchmarkObject(getFirstIndex(8)+offset, 1)
+		service, isService := object.(*corev1.Service)
+		if !isService {
+			return clientv3.OpDelete(key)
+		}
+		service.DeletionTimestamp, service.Finalizers = namespace.DeletionTimestamp, []string{"example.com/cleanup"}
+		return newObjectPut(key, service)
+	})
+}
+
 // loadStore writes the objects and, after the returned TIME, 0.6 updates per object: for 2 million objects, that is
 // 10 minutes at 2,000 writes/s.
 func loadStore(b *testing.B, connection *clientv3.Client, objectCount int) (since string, upgradeRevision int64) {
@@ -101,12 +119,23 @@ func loadStore(b *testing.B, connection *clientv3.Client, objectCount int) (sinc
 	}
 	writeAll(b, connection, objectCount/objectsPerNamespace, newNamespacePut)
 	writeAll(b, connection, objectCount, func(index int) clientv3.Op { return newBenchmarkPut(index, 0) })
+	// A plan lists each cluster-scoped resource separately.
+	writeAll(b, connection, clusterScopedResourceCount, func(index int) clientv3.Op {
+		return clientv3.OpPut(fmt.Sprintf("/registry/example.com/type%d/a", index),
+			`{"apiVersion": "example.com/v1", "kind": "Type", "metadata": {"name": "a", "uid": "a"}}`)
+	})
+	deleteStuckNamespace(b, connection)
 	deletedKeys := []string{"/registry/configmaps/team-1/object-10002", "/registry/namespaces/team-2"}
 	writeAll(b, connection, len(deletedKeys), func(index int) clientv3.Op { return clientv3.OpDelete(deletedKeys[index]) })
 	upgradeRevision = writeRelease(b, connection)
 	since = time.Now().Format(time.RFC3339Nano)
 	const stride = 1_000_003 // A prime, which spreads the updates over all namespaces.
-	writeAll(b, connection, objectCount*6/10, func(index int) clientv3.Op { return newBenchmarkPut(index*stride%objectCount, 1) })
+	writeAll(b, connection, objectCount*6/10, func(index int) clientv3.Op {
+		if index = index * stride % objectCount; index >= getFirstIndex(8) && index < getFirstIndex(9) {
+			return clientv3.OpGet("skipped")
+		}
+		return newBenchmarkPut(index, 1)
+	})
 	return since, upgradeRevision
 }
 
@@ -135,22 +164,6 @@ func BenchmarkLargeStore(b *testing.B) {
 		version++
 		writeAll(b, connection, largeNamespaceCount*objectsPerNamespace, func(index int) clientv3.Op { return newBenchmarkPut(index, version) })
 	}
-	// The deletion of team-8 is held by the finalizers of its Services.
-	deleteStuck := sync.OnceFunc(func() {
-		namespace := &corev1.Namespace{ObjectMeta: kubetest.NewMetadata("team-8")}
-		namespace.Namespace, namespace.DeletionTimestamp = metav1.NamespaceNone, new(metav1.Now())
-		writeAll(b, connection, 1,
-			func(int) clientv3.Op { return newObjectPut("/registry/namespaces/team-8", namespace) })
-		writeAll(b, connection, objectsPerNamespace, func(offset int) clientv3.Op {
-			key, object := newBenchmarkObject(getFirstIndex(8)+offset, 1)
-			service, isService := object.(*corev1.Service)
-			if !isService {
-				return clientv3.OpDelete(key)
-			}
-			service.DeletionTimestamp, service.Finalizers = namespace.DeletionTimestamp, []string{"example.com/cleanup"}
-			return newObjectPut(key, service)
-		})
-	})
 	reinstall := sync.OnceFunc(func() {
 		writeAll(b, connection, objectsPerNamespace, func(offset int) clientv3.Op {
 			key, _ := newBenchmarkObject(getFirstIndex(9)+offset, 2)
@@ -196,7 +209,7 @@ func BenchmarkLargeStore(b *testing.B) {
 		{"PlanFromBackup", "restore ns/team-7 --dry-run --from-backup " + backupPath + " --at " + since, " update, 1 unchanged", nil},
 		{"PlanOldObjectUndelete", "undelete cm/object-10002 -n team-1 --dry-run", "Plan: ", nil},
 		{"PlanOldNamespaceUndelete", "undelete ns/team-2 --dry-run", "Plan: 1 create", nil},
-		{"PlanCancellation", "undelete ns/team-8 --cancel-deletion --dry-run", "990 create, 11 update", deleteStuck},
+		{"PlanCancellation", "undelete ns/team-8 --cancel-deletion --dry-run", "990 create, 11 update", nil},
 		{"PlanOverwrite", "restore ns/team-9 --overwrite-recreated --dry-run --at " + since, " 1000 update", reinstall},
 		{"UndeleteNamespace", "undelete ns/team-0 --wait 0", "Applied 10001 changes", deleteNamespace},
 		{"RestoreNamespace", "restore ns/team-0 --wait 0 --at " + since, "Applied 10000 changes", updateNamespace},
