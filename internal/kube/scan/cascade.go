@@ -143,9 +143,11 @@ func (s *scanner) readLaterDeletions(
 			})
 		}
 	}
-	changes := s.selected.changes
-	if s.selected.selection != scope.getSelection() || s.selected.minRevision > baseRevision+1 {
-		changes = s.listChanges(ctx, scope.getSelection(), client.ListOptions{MinRevision: baseRevision + 1})
+	changes, options := s.selected.changes, client.ListOptions{MinRevision: baseRevision + 1}
+	if s.selected.selection != scope.getSelection() || s.selected.minRevision > options.MinRevision {
+		// The deletions in the whole cluster determine the scope of a Namespace or CRD, which seldom extends to it.
+		options.DeletionsOnly = scope.ClusterScoped && !scope.AllNamespaces
+		changes = s.listChanges(ctx, scope.getSelection(), options)
 	}
 	isContent := func(ref kube.Ref) bool {
 		return slices.ContainsFunc(ref.ListContainers(), func(container kube.Ref) bool { return containers[container] })
@@ -176,6 +178,38 @@ func (s *scanner) readLaterDeletions(
 			scope.AllNamespaces, scope.AllPods = true, true
 		}
 	}
+	if options.DeletionsOnly {
+		return s.addPuts(ctx, *scope, changes, options.MinRevision)
+	}
+	return changes
+}
+
+// addPuts returns deletions and the other changes in scope, which is ClusterScoped, from minRevision on, newest first.
+func (s *scanner) addPuts(ctx context.Context, scope Scope, deletions []change, minRevision int64) []change {
+	options := client.ListOptions{MinRevision: minRevision}
+	if scope.AllNamespaces || s.err != nil {
+		return s.listChanges(ctx, scope.getSelection(), options)
+	}
+	var refs []kube.Ref
+	refs, s.err = s.store.ListFirstRefs(ctx, scope.Prefix, s.history.Revision)
+	for _, deletion := range deletions {
+		refs = append(refs, kube.ParseKey(scope.Prefix, deletion.Key))
+	}
+	var changes []change
+	for namespace := range scope.Namespaces {
+		changes = slices.DeleteFunc(s.listChanges(ctx, kube.SelectNamespace(scope.Prefix, namespace), options),
+			func(change change) bool { return kube.ParseKey(scope.Prefix, change.Key).Namespace == "" })
+	}
+	isListed := map[string]bool{"": true}
+	for _, ref := range refs {
+		if ref.Namespace == "" && !isListed[ref.Path] {
+			isListed[ref.Path] = true
+			selection := kube.Selection{Keys: client.SelectPrefix(ref.GetResourcePrefix())}
+			changes = append(changes, s.listChanges(ctx, selection, options)...)
+		}
+	}
+	changes = append(slices.DeleteFunc(changes, change.isRemoval), deletions...)
+	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(b.Revision, a.Revision) })
 	return changes
 }
 
