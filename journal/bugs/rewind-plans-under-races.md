@@ -21,6 +21,8 @@
 | 5087666 | A repetition with `--include` wrote a controlled object | The included object, live by then, no longer gave its children their base revision | It does, like a selected one |
 | 6030204 | An operator's replacement returned instead of the original Secret | The original had a second owner, and so a later base revision | An object is in the cascade of each of its deleted owners |
 | 6042077 | `undelete --repeat-work` ran a finished Pod again | A grandparent's earlier base revision looked like the revision of a restore | Only `restore` gives an old status |
+| 7058472, 5027725 | A refusal because of data in an unrelated, deleted Namespace | Any data that was deleted while a finalizer was pending was suspected | Data of an earlier cascade is not |
+| 7068295 | A Pod's work was repeated without a choice | It counted as replaced by a Pod that succeeded only after the Job's deletion | Only an earlier success replaces it |
 | `incident` 267 | `--overwrite-recreated` omitted a child that was still terminating, with exit code 0 | An overwritten owner was no longer checked for unfinished deletions | It is a conflict, as for a recreated owner |
 | `incident` 4224 | An overwritten StatefulSet gave its added replicas empty claims | Adapters ignored objects whose name was taken | It gets their claims, like a restored one |
 

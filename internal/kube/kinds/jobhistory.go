@@ -154,7 +154,8 @@ func (h *jobHistory) removeFailure(job *batchv1.Job, pod podHistory, revision in
 // isReplaced reports whether the Job had continued with another Pod, before its cascade, after the deletion of pod.
 func (h *jobHistory) isReplaced(pod podHistory) bool {
 	return slices.ContainsFunc(h.pods, func(other podHistory) bool {
-		return other.CreateRevision > pod.DeletionRevision && other.intact.Status.Phase == corev1.PodSucceeded
+		return other.CreateRevision > pod.DeletionRevision && other.intact.Status.Phase == corev1.PodSucceeded &&
+			convertPod(other.GetVersionAt(h.job.DeletionRevision)).Status.Phase == corev1.PodSucceeded
 	})
 }
 

@@ -184,7 +184,10 @@ func (p *Planner) addFinalizedData() {
 		start, _ := slices.BinarySearchFunc(data, step.Deleted.DeletionRevision, compareEndRevision)
 		end, _ := slices.BinarySearchFunc(data, findFinalizationEnd(step.Deleted)+1, compareEndRevision)
 		for _, object := range data[start:max(start, end)] {
-			p.addFinalizedObject(step, object, step.Deleted)
+			// An earlier cascade would have deleted the object without that finalizer.
+			if object.BaseRevision >= step.Deleted.BaseRevision {
+				p.addFinalizedObject(step, object, step.Deleted)
+			}
 		}
 		// The finalizer of an ancestor that stays absent matters only for the object's children and predecessors.
 		suspects := slices.Clone(p.Graph.ListIncarnations(step.Key))

@@ -53,6 +53,8 @@ func TestFormerlyWrongPlans(t *testing.T) {
 		{"FormerReferenceFormsNoCycle", model.Sequential, 4062118},
 		{"LiveOwnerDoesNotOrderEvaluation", model.Racing, 4070531},
 		{"EarlierPruneKeepsDirectDeletion", model.Racing, 5048989},
+		{"EarlierCascadeOpensNoFinalizerChoice", model.Racing, 7058472},
+		{"LateSuccessReplacesNoPod", model.Racing, 7068295},
 		{"OriginalWithTwoOwnersPrecedesReplacement", model.Racing, 6030204},
 		{"UndeleteRepeatsNoFinishedPod", model.Racing, 6042077},
 		{"RepeatedIncludeKeepsBaseRevision", model.Sequential, 5087666},
