@@ -37,11 +37,27 @@ then corrected: a finalizer had deleted an ancestor, and the rules see that dele
 revives a directly deleted object. All rows precede the last correction of the oracle and the planner's last fixes.
 Those fixed two of the three (1045679 and 2169343: an operator's replacement was written after a finalizer had deleted the
 original's owner), and one of the eight without a twin (2016926). Later fixes covered the third (2099228) and another of the
-eight (2042857: a former owner's child was still terminating). The long runs have not been repeated since.
+eight (2042857: a former owner's child was still terminating). The remaining six, and those of later runs, are in
+[the bug's entry](bugs/rewind-plans-under-races.md). The planner was then frozen for these runs, from seed 9,000,000:
+
+| Histories | Right | Empty | Answered | Choice | Conflict | Canceled, overwritten | Violations |
+|---|---|---|---|---|---|---|---|
+| 200,000 without races | 552,766 | 282,717 | 78,398 | 8,686 | 400,197 | | 4 |
+| 100,000 with races | 243,900 | 124,334 | 32,144 | 2,690 | 235,324 | | 2,098, of which 2,096 have a twin |
+| 30,000 incidents | 98,293 | 41,544 | 10,138 | 1,331 | 80,009 | 11,880, 23,391 | 4 |
+| 20,000 incidents with races | 53,076 | 23,470 | 4,501 | 431 | 65,313 | 18,352, 11,529 | 400, of which 398 have a twin |
+| 10,000 stuck deletions | 4,160 | | | | | 5,832 | 8, all the refusal of an expired Job, which the oracle now permits as in an ordinary undelete |
+
+A further 10,000 incidents with races ended in a panic of the model. After its fix, they had 2 violations without a twin, which
+are not analyzed (9024385, 9026083). The open sequential and racing plans of the first two rows below were the same before these fixes.
+The goal is still not met: each run of 100,000 racing histories finds 2 to 9 new ones. `TestOpenViolations` keeps most of the first three rows.
 
 | Open | Scenario and seed |
 |---|---|
-| Not attributed to the planner or the oracle: a recreated Secret that a stale operator adopted counts as the original; a needless intermediate owner; an omitted prune; two refusals | racing 2069307, 2092670; 2023926; 2037608; 2036826, 2056662 |
+| A replacement, or the data of another cascade, is recreated. A child with a second owner, or a selected Deployment, is omitted | sequential 9091719, 9021166, 9190010, 9179469 |
+| A dependent is recreated without its absent owners. A Job's failure is not counted after `--repeat-work`. A claim loses a reference that its controller adds again. An original displaces a replacement that had got another owner. A repetition prunes a ReplicaSet that awaits its adoption | racing 5074408, 9090662; 9095292; 8025332; 8027372; 5057561 |
+| An overwrite has a needless `name` choice, or recreates a dependent without its owner. A finalizer's choice is a conflict. A kept StatefulSet has no `replica-claim` choice | incident 9001944, 9028990; 9019241; 9013196; concurrent-incident 9019889, 9018473 |
+| Probably the oracle's: an ancestor is adopted by a stale operator, or a claim is scaled down, after the plan. A Job had completed with a waived result | racing 5013595, 6087734, 8022048; 6042137 |
 
 The violations in histories without races fell from 78 of 300 to 253 of 6,000 by corrections of the oracle alone. Fixes on
 both sides then gave 68 of 6,000, 42 of 30,000, 10 of 50,000 and 3 of 30,000. About 50 findings were the planner's;
@@ -79,7 +95,8 @@ Wrong guesses:
 
 ## Planted bugs
 
-28 edits of the planner's source each break one definition, rule or choice, and each fails a property on CI's seeds. The
+32 edits of the planner's source each break one definition, rule or choice, and each fails a property on CI's seeds. CI runs them,
+and each stops at its first violation: 29 took 60 s on 32 cores at a load of 100, and 500 s of CPU time, mostly for builds. The
 choice about unreadable objects has none, since the model has no encryption. The first run missed three: one needed the
 sequence above, one (a guessed choice about changed data) is wrong only under races, and one edit caused a panic instead.
 The weakest detections, in one or two histories, are an ignored removed reference and a guessed choice of a name.

@@ -53,3 +53,16 @@ Wrong guesses:
 The first version was measured in a noisier session, in which c534272 took 1,187 to 1,439 ms for the first row and 131 to 171 ms for the second.
 Rule 7 had added a list of the whole window. Three changes, measured only together, removed that cost: the list covers only the lifetimes of the deleted objects
 and ends where the list of the cascade begins, a long list is split into four concurrent parts by revision, and a version that two reads return no longer rebuilds the graph.
+
+### The scope of a Namespace
+
+The plan for a Namespace listed every later change in the cluster, because a Namespace can own any object. It now lists the cluster's deletions, and the
+puts of only that namespace and of each cluster-scoped resource, unless the deletions show that it owned more. With 2 million objects, 1.2 million later
+updates and 50 cluster-scoped resources, in three alternating runs on a quiet 32-core host, in milliseconds:
+
+| Command | Before | After |
+|---|---|---|
+| Plan for a Namespace that was deleted before the updates | 4,317 to 5,292 | 450 to 593 |
+| The same with `--cancel-deletion`, and 1,000 objects | 3,999 to 5,197 | 507 to 663 |
+| Plan of `--overwrite-recreated` for 1,000 objects | 393 to 488 | 363 to 486 |
+| `undelete` of a Namespace with 10,000 objects, just deleted | 1,317 to 1,823 | 1,272 to 2,075 |

@@ -127,7 +127,6 @@ func (c *Cluster) forgetCascades(canceled []*incarnation) {
 		}
 	}
 	for _, item := range c.incarnations {
-		item.droppedOwners = slices.DeleteFunc(item.droppedOwners, (*incarnation).isIntact)
 		item.deletedChildren = slices.DeleteFunc(item.deletedChildren, (*incarnation).isIntact)
 		if truth := item.deletion; truth != nil {
 			// The references that the garbage collector has dropped are gone as if a user had removed them.

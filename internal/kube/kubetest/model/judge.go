@@ -294,6 +294,9 @@ func (j *judgment) applyWrites() {
 	for _, item := range j.canceled {
 		item.deletion, item.staleDeletionCount = nil, 0 // revctl has waited for the end of the controller's pass.
 	}
+	for _, item := range j.incarnations {
+		item.droppedOwners = slices.DeleteFunc(item.droppedOwners, (*incarnation).isIntact)
+	}
 	j.expectations = slices.DeleteFunc(j.expectations, func(e *expectation) bool { return e.item.isIntact() })
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest/model"
@@ -66,6 +67,22 @@ func TestFormerlyWrongPlans(t *testing.T) {
 			}
 		})
 	}
+}
+
+// TestOpenViolations has the open histories of journal/rewind-oracle.md that may be the planner's errors.
+func TestOpenViolations(t *testing.T) {
+	for scenario, seeds := range map[model.Scenario][]uint64{
+		model.Sequential:         {9021166, 9091719, 9179469, 9190010},
+		model.Racing:             {5057561, 5074408, 8025332, 8027372, 9090662, 9095292},
+		model.Incident:           {9001944, 9013196, 9019241},
+		model.ConcurrentIncident: {9018473},
+	} {
+		for _, seed := range seeds {
+			require.NotNil(t, model.RunSeed(scenario, seed, modeladapter.PlanRewind).Violation,
+				"the expected failure of %s seed %d did not occur: move it to TestFormerlyWrongPlans", scenario, seed)
+		}
+	}
+	t.Skip("expected failure: about one simulated history in 30,000 has a wrong or needlessly refused plan")
 }
 
 func TestPlannerSatisfiesProperties(t *testing.T) {

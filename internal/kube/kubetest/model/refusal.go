@@ -19,7 +19,7 @@ func (r *Run) checkRefusal(n *intent, plan Plan) {
 	isSettled = r.isIdle && !slices.ContainsFunc(n.live, func(item *incarnation) bool {
 		return !item.isIntact() && (!n.isCancelable(item) || len(n.listExpectations(item.lineage)) == 0)
 	})
-	if r.scenario == Stuck && isSettled {
+	if r.scenario == Stuck && isSettled && !isExpiredJob {
 		r.reportViolation(NoNeedlessRefusal, "refusal of an ordinary cancellation", "%s",
 			fmt.Sprint(plan.Choices, plan.Conflicts))
 	}
