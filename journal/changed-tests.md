@@ -104,3 +104,6 @@ These tests named mechanisms that [no longer exist](relay.md). `test/leases` cov
 `TestSmallWritesBypassLargeOnesOfTheSameClient` required that fewer small writes than the window are *admitted* beside a
 flood of large ones. Further ones [now wait](large-values.md#small-writes), so it requires that fewer are *sent*.
 `TestProbeLayout` has the 8 bytes of the commit index.
+
+`testStuckOwner` failed once in its setup, before any call of revctl: the garbage collector kept a Secret through the foreground deletion of its owner. The reference
+did not block that deletion, so the collector could probably finish it first. It now has `blockOwnerDeletion`. No assertion changed.

@@ -79,7 +79,7 @@ func (o *operator) installStuckResource(kind, plural string) {
 	o.applyManifest(fmt.Sprintf(
 		`{apiVersion: example.com/v1, kind: %s, metadata: {name: db, finalizers: [example.com/drop-database]}}`, kind))
 	o.applyManifest(fmt.Sprintf(`{apiVersion: v1, kind: Secret, stringData: {password: first}, metadata: {name: owned,
-  ownerReferences: [{apiVersion: example.com/v1, kind: %s, name: db, uid: %s}]}}`,
+  ownerReferences: [{apiVersion: example.com/v1, kind: %s, name: db, uid: %s, blockOwnerDeletion: true}]}}`,
 		kind, o.getField(plural+"/db", uidPath)))
 }
 
