@@ -122,5 +122,6 @@ Each entry records a design decision: the problem, the options with their measur
 - [kubectl-rewind-check](kubectl-rewind-check.md): What an independent tester tried on it.
 - [cancel-deletion](cancel-deletion.md): Keeping objects whose deletion is stuck.
 - [revert](revert.md): Reverting one change, or one Helm operation, by a merge of three versions.
+- [on-call-check](on-call-check.md): Three incidents with only the manual, attempts on `revert`, and a review of the oracle.
 - [rewind-planner](rewind-planner.md): Planning rewinds by rules on a graph of incarnations.
 - [users-and-roles](users-and-roles.md): Users, roles, locks and elections.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -105,7 +106,7 @@ func (a *app) completeRevisions(ctx context.Context, selected *target, options *
 }
 
 // findLastChange returns the last revision that revctl changes lists for one key. It ignores restores, so that a
-// repeated command does not revert its own write.
+// repeated command does not revert its own write, and the scaling by a HorizontalPodAutoscaler.
 func (a *app) findLastChange(ctx context.Context, selected *target) (int64, error) {
 	if !selected.IsSingleKey() {
 		return 0, fmt.Errorf("%s is a set of objects: give revisions, which \"revctl changes\" lists", selected)
@@ -119,7 +120,10 @@ func (a *app) findLastChange(ctx context.Context, selected *target) (int64, erro
 			return 0, err
 		}
 		record := a.describeVersion(ctx, selected, version, true)
-		if !record.isRoutine && !record.isFilteredOut && record.RestoredFrom == 0 && !version.GetPredatesWindow() {
+		isAutoscaling := record.Manager == "kube-controller-manager" &&
+			slices.Equal(record.Fields, []string{"spec.replicas"})
+		if !record.isRoutine && !isAutoscaling && !record.isFilteredOut && record.RestoredFrom == 0 &&
+			!version.GetPredatesWindow() {
 			a.printNote("The last change of %s is revision %d, at %s.", selected, record.Revision,
 				formatCommitTime(record.Time))
 			return record.Revision, nil

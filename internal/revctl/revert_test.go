@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
@@ -55,6 +57,23 @@ func TestRevertOfDeletionKeepsLaterPlainValue(t *testing.T) {
 	term.requireFailure("cannot be restored safely", "revert %d --yes", deletionRevision)
 	term.requireSuccess("revert %d..%d --yes --wait 0", deletionRevision, lastRevision)
 	require.Equal(t, "old", term.listValues("key")["key"])
+}
+
+func TestLastChangeIsNoAutoscaling(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	term.putNamespace("shop", "shop")
+	putDeployment := func(image string, replicaCount int32, manager string) {
+		deployment := &appsv1.Deployment{ObjectMeta: kubetest.NewMetadata("web")}
+		deployment.ManagedFields = []metav1.ManagedFieldsEntry{{Manager: manager, Time: new(metav1.Unix(1, 0))}}
+		deployment.Spec.Replicas = &replicaCount
+		deployment.Spec.Template.Spec.Containers = []corev1.Container{{Name: "web", Image: image}}
+		term.putValue("/registry/deployments/shop/web", kubetest.Encode(deployment))
+	}
+	putDeployment("good", 2, "kubectl-create")
+	putDeployment("bad", 2, "kubectl-set")
+	putDeployment("bad", 5, "kube-controller-manager")
+	term.requireSuccess("revert deploy/web -n shop --yes --wait 0")
+	require.Regexp(t, "(?s)replicas: 5.*image: good", term.requireSuccess("get deploy/web -n shop"))
 }
 
 func TestPlanShowsValuesAndHidesSecrets(t *testing.T) {

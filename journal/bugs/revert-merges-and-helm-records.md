@@ -12,9 +12,11 @@
 | `--helm-release` with `--keep data`, `--keep metadata.labels` or `--exclude secrets` | The release stayed `superseded`, or the bad one stayed `deployed` | The flags also applied to the records | They do not, unless a record is excluded by name |
 | `revert --helm-release` after a failed `helm upgrade --atomic` | The failed release was deployed again | The rollback was the last operation | Refused, with both commands. The records do not show whether a user ran the rollback |
 | A release adds an object with `helm.sh/resource-policy: keep` | A Secret was deleted | The prune did not read the policy | Skipped, as by Helm |
+| `revert deploy/web` after a bad image, when an autoscaler has scaled since | The replicas were reduced, and the image stayed | The scaling counted as the last change | It is passed over |
 | `helm test` after the upgrade | A conflict whose remedy named no existing operation | The test writes to the record | A record with the same status is deleted |
 
-**Tests.** `helm_test.go` in `internal/revctl`; `TestRevertFollowsChangedMergeKeys`, `TestRevertRefusesInvalidCombinations`,
+**Tests.** `helm_test.go` and `TestLastChangeIsNoAutoscaling` in `internal/revctl`;
+`TestRevertFollowsChangedMergeKeys`, `TestRevertRefusesInvalidCombinations`,
 `TestRevertMergesFields` and `FuzzHelmRecord` in `internal/kube`.
 
 **Not fixed.** The list of invalid combinations is not Kubernetes' validation, which is no library, and revctl must work without

@@ -53,7 +53,10 @@ func (j *judgment) isRoutineDeletion(item *incarnation) bool {
 		return slices.Contains(item.deletion.owners, trigger) &&
 			!hasOwner(item.getIntactObject(j.cause.baseRevision+int64(len(j.writes))), trigger.lineage)
 	})
-	if item.deletion.finalized != nil || isAdopted {
+	finalized := item.deletion.finalized
+	isUnrelated := finalized != nil && !slices.Contains(finalized.deletion.causes, j.cause) &&
+		!slices.Contains(j.listRecreated(), finalized)
+	if isUnrelated || isAdopted {
 		return true
 	}
 	if item.deletion.isDirect() {
