@@ -256,3 +256,39 @@ system, which works for both servers and under TLS.
 | revstore, all faults, mutual TLS, `WatchBatches`, 60 s | Passes |
 | revstore built without ReadIndex | Linearizability, revision order and the background load's reads fail |
 | revstore built to vote after a rollback | The background load gets revision 436 after 609 |
+
+## The model in detail
+
+| Kind in `large-cluster` | Objects | Writes/s | Bytes | Writes |
+|---|--:|--:|--:|---|
+| Node Leases | 130,000 | 13,000 | 573 | Updates |
+| Nodes | 130,000 | 433 | 8,829 | Updates |
+| Pods | 1 million | 9,000 | 7,896 to 10,707 | Eight puts, each beside a linearizable Get, and a delete; then a new key |
+| Events | 5 million | 5,000 | 652 | Creates with a lease of 1,000 s. They are not watched, and the preloaded ones do not expire |
+| 54 other resources | 4 million | 1,500 | 4,000 | Updates |
+
+There are six API servers. The first lists all Pods every 5 minutes. That interval and the lease shrink with `--objects`.
+The result also has the latency of the Node Lease writes alone.
+
+| Answer | Check |
+|---|---|
+| Txn | It succeeds, with a revision above every revision acknowledged before it was sent |
+| Point read, failed compare | It returns exactly the last acknowledged version |
+| Event | Revision order, no split revision, the key's range, the value's checksum, and the exact `prev_kv`. No event follows a progress notification that covered it |
+| Stream | Its digest equals that of the acknowledged writes at the end, and that of the other streams of its range every 4,096 revisions. A stream that catches up is also compared at its last event |
+| List | Key order, `count`, `more` and checksums; the content equals the initial objects plus the events up to its revision |
+
+A create's compare holds again once the key is deleted, so each of its attempts with an unknown outcome may be applied
+then, once. revbench expects their events, and creates such keys at the end, so that no attempt follows. Verification
+takes 40 bytes per object, 130 KB per connection and about 20 KB per second of the run.
+
+In the fault mode, a delete also puts a marker key, so that the event log identifies it even if its key was absent.
+
+| Check | Requirement |
+|---|---|
+| durability | The event log, replayed at the end, has each acknowledged write once at its revision, and nothing that was not sent |
+| linearizability | Each key's operations have a legal order (porcupine) |
+| revision order | No answer has a lower revision than one that was received before its request |
+| revision sequence | Every node delivers the same gap-free revisions of the whole store, both live and when replayed |
+| watch | Every stream equals the log, across reconnections and from past revisions; progress never precedes an event |
+| range read | Past and serializable reads on every node equal the log at their revision |

@@ -108,3 +108,15 @@ The third is rare because the member file catches the same copies, so it needs a
 New seeds then found [a gap in the first fix](bugs/true-attestation-of-damaged-log.md), and an accepted `--members-lost` that could elect nobody (seed 10510): the survivors were a majority only after a removal that they had not applied. They now need a majority under every possible membership, and otherwise advise a rescue.
 
 After these fixes, 5,000 further seeds (20000 to 24999) passed with the invariant checks.
+
+## Faults and checks
+
+| | |
+|---|---|
+| Processes | Kills, pauses, and power loss of some or all members, also at any file operation. Unsynced writes are dropped, reordered or torn |
+| Network | Partitions, also one-way; stalls, loss, duplication, reordering; messages that outlive a restart |
+| Disks | Stalls, also of only the log or the storage and with a restart inside them; failed syncs and other operations, no space, flipped bits, wiping, lost logs and log tails, rollback of the image or of the files, also to before a change of the voters; a move to another machine and back |
+| Bootstrap | The faults above during the founding; growth from one or two founders; removal and addition at the same peer URL, with stale member lists |
+| Proxies | Every third seed has up to three, also in a chain. They are killed, wiped, paused and cut off, and serve watchers and reads under the same checks |
+| Other | Throttled processes, narrow, distant and stalling links, leader priorities, clock jumps, membership changes, also with the faults above aimed at them, leadership transfers, snapshots, purges, expiry |
+| Checks | Identical, gap-free revisions; linearizable writes and reads; no write applied twice or after a refusal; exact watch streams and past reads; atomic restores with one revision for each key; no early expiry; one leading process a term; one cluster; no unexplained stop or retry loop; every member serves within 20 s after the faults end, also while one stays down. Where data or a member is lost, or a disk resembles an old copy, an operator makes the true attestations that the status advises, and no revision is assigned again |
