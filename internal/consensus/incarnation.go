@@ -47,9 +47,15 @@ func (n *Node) loadIncarnations() error {
 	state := &n.incarnations
 	state.Incarnations = rejoin.NewIncarnations(n.id, n.config.Log.GetIncarnations())
 	defer state.encodeField()
-	if n.recovery.IsProbing() {
-		// The wall time usually exceeds the numbers that this directory has not seen, which saves a round of probes.
-		n.raiseIncarnation(uint64(max(0, n.config.Clock.ReadWall().UnixNano())))
+	if n.recovery.IsProbing() || len(n.config.Log.GetIncarnations()) == 0 {
+		// Without stored numbers, c534272 has written the log. It may have recovered it after a return from this
+		// release, whose numbers the peers still have. Only a run after its last write supersedes it.
+		lowerBound := n.config.Log.GetPriorWriteUnixNanos()
+		if n.recovery.IsProbing() {
+			// The wall time usually exceeds the numbers that this directory has not seen, which saves a round of probes.
+			lowerBound = uint64(max(0, n.config.Clock.ReadWall().UnixNano()))
+		}
+		n.raiseIncarnation(lowerBound)
 		err := n.config.Log.StoreIncarnations(state.GetEncoding())
 		if vfs.IsDiskFull(err) {
 			n.update(n.queueIncarnations)

@@ -24,6 +24,9 @@ var incarnationsNames = [2]string{"incarnations-0", "incarnations-1"}
 // GetIncarnations returns the last argument of StoreIncarnations before Open, or nil.
 func (l *Log) GetIncarnations() []byte { return l.incarnations }
 
+// GetPriorWriteUnixNanos returns the wall time of the last write before Open, or zero for a new log.
+func (l *Log) GetPriorWriteUnixNanos() uint64 { return l.priorWriteUnixNanos }
+
 // StoreIncarnations durably replaces the opaque result of GetIncarnations. It belongs to the writing goroutine.
 func (l *Log) StoreIncarnations(content []byte) error {
 	return l.writeIncarnations(content, incarnationsNames)

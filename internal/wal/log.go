@@ -78,6 +78,8 @@ type Log struct {
 	isVerified bool
 	// incarnations is the content of the files incarnationsNames at Open.
 	incarnations []byte
+	// priorWriteUnixNanos is the wall time of the last group before Open, or zero.
+	priorWriteUnixNanos uint64
 
 	// Owned by the writing goroutine.
 	activeFile  *logFile

@@ -208,6 +208,7 @@ func (o *opener) recoverLog(scans []*fileScan, last *fileScan, locationHash uint
 	}
 	active := scans[len(scans)-1]
 	o.activeFile, o.writeOffset = active.file, active.endOffset
+	o.priorWriteUnixNanos = last.lastHeader.wallUnixNanos
 	if o.isVerified, err = o.verifyFiles(last, active, locationHash, moveTime); err != nil {
 		return err
 	}

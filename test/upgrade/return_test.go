@@ -3,6 +3,7 @@ package upgrade
 import (
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -99,5 +100,29 @@ func (f *fixture) requireReleasedRestore() {
 		require.NoError(f.t, err)
 		require.EqualExportedValues(f.t, expected.Kvs, actual.Kvs)
 		require.NoError(f.t, restored.Stop())
+	}
+}
+
+func TestSecondUpgradeAcceptsMachinesThatEarlierReleaseHasReplaced(t *testing.T) {
+	released, holding := getReleasedBuild(t), getHoldingBuild(t)
+	cluster := newMixedCluster(clustertest.NewContext(t), t, localcluster.Config{MemberCount: 3})
+	members := cluster.GetMembers()
+	cluster.startMembers(holding, members...)
+	for _, member := range members {
+		cluster.restartMember(member, released)
+	}
+	// Another parent directory has no location file, like another machine.
+	machineFlags := [][]string{{"--data-dir=" + t.TempDir() + "/data"}, {"--data-dir=" + t.TempDir() + "/data"}, nil}
+	for index, member := range members[:2] {
+		cluster.restartMember(member, build{released.binary, machineFlags[index]})
+		require.NoError(t, member.WaitUntilReady(cluster.ctx))
+	}
+	for index, member := range members {
+		cluster.writeRevision(cluster.newClient(member))
+		cluster.restartMember(member, build{holding.binary, slices.Concat(holding.flags, machineFlags[index])})
+	}
+	for _, member := range members {
+		cluster.writeRevision(cluster.newClient(member))
+		require.NotContains(t, localcluster.ReadLogTail(member.LogPath, 1<<20), "has since run on another data directory")
 	}
 }
