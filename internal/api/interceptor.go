@@ -129,6 +129,9 @@ func (i *interceptor) interceptStream(
 		err = i.convertError(info.FullMethod, err)
 	}
 	i.metrics.recordCall(info.FullMethod, err, 0)
+	if info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName {
+		moveRenewingClient(grpcserver.GetStream(stream.Context()), err)
+	}
 	if err != nil && info.FullMethod == pb.KV_RangeStream_FullMethodName {
 		return convertRangeStreamError(stream.Context(), err)
 	}
@@ -162,7 +165,9 @@ func (i *interceptor) admitCall(ctx context.Context, method string) error {
 func (i *interceptor) checkAdmission(ctx context.Context, method string) error {
 	member := i.Backend.GetStatus()
 	if member.IsServing || !methodPolicies[method].onLag.needsService(ctx) {
-		if member.LeaderID == 0 && rpcmeta.RequiresLeader(ctx) && !i.canRenewOnOtherServer(ctx, method) {
+		// A login has the metadata of the stream that follows it, and that goes to the client's next endpoint.
+		needsLeader := rpcmeta.RequiresLeader(ctx) && method != pb.Auth_Authenticate_FullMethodName
+		if member.LeaderID == 0 && needsLeader && !i.canRenewOnOtherServer(ctx, method) {
 			return rpctypes.ErrGRPCNoLeader
 		}
 		return nil

@@ -7,8 +7,12 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
@@ -135,14 +139,25 @@ func (s *service) canRenewOnOtherServer(ctx context.Context, method string) bool
 // shouldRefuseRenewals reports that a new stream would be redirected. gRPC repeats a refused call on its next endpoint
 // unless the client has already used the stream. After an error, clientv3 waits 500 ms and can select this server
 // again.
-// A relay's call is exempt: the probes of servers that refuse each other would keep failing.
+// A relay's call is exempt: the probes of servers that refuse each other would keep failing. So is a call with a
+// token, which needs moveRenewingClient.
 func (s *service) shouldRefuseRenewals(fields []hpack.HeaderField) bool {
-	isRelayed := slices.ContainsFunc(fields, func(field hpack.HeaderField) bool {
-		return field.Name == rpcmeta.RenewalPathKey
+	isExempt := slices.ContainsFunc(fields, func(field hpack.HeaderField) bool {
+		return field.Name == rpcmeta.RenewalPathKey || field.Name == rpctypes.TokenFieldNameGRPC
 	})
-	if isRelayed || !s.leaderProbe.isOverdue() {
+	if isExempt || !s.leaderProbe.isOverdue() {
 		return false
 	}
 	s.leaderProbe.startProbe(s.confirmLeader)
 	return s.Proxy != nil || s.Backend.GetStatus().LeaderID != 0
+}
+
+// moveRenewingClient follows a stream of renewals that has ended with err. A clientv3 with a password logs in before
+// each stream, so its round robin over two endpoints would send every stream here. After a reconnection, it continues
+// at a random endpoint.
+func moveRenewingClient(stream *grpcserver.Stream, err error) {
+	if grpcstatus.Code(err) == codes.Unavailable && stream.HasMetadata(rpctypes.TokenFieldNameGRPC) &&
+		!stream.HasMetadata(rpcmeta.RenewalPathKey) && !stream.HasMetadata(rpcmeta.GatewayClientKey) {
+		stream.DrainConnection()
+	}
 }
