@@ -71,6 +71,8 @@ A jump now [withdraws the revisions](bugs/superseded-entries-commit-after-loss.m
 
 - `TestRescueHoldsLastAcknowledgedWrite` required the last write's own revision. It now requires its value and creation
   revision, and either its own revision, or the jump's together with the compacted error for its own.
+- `TestCopyOfReachableSingleVoterWaitsForAttestation` accepts the same after `--members-lost`. An only voter's last entries
+  can be superseded too: a copy can hold a write that the original has then lost with its power, before the sync.
 - `TestResolveTimeRefusesTimesOfLostWrites` applies a commit notice after each write. Its assertions are the same.
 - The simulation refused any second content of a revision in a member's storage. Between an attestation and its jump, it
   now refuses that only in a read, a watch, a response or a key's revision.
