@@ -109,3 +109,7 @@ flood of large ones. Further ones [now wait](large-values.md#small-writes), so i
 
 `testStuckOwner` failed once in its setup, before any call of revctl: the garbage collector kept a Secret through the foreground deletion of its owner. The reference
 did not block that deletion, so the collector could probably finish it first. It now has `blockOwnerDeletion`. No assertion changed.
+
+## A login without a leader
+
+`TestResultOfEachMethodInEachServerState` expects `Authenticate` to [ignore the demand for a leader](bugs/password-client-repeats-its-endpoint.md).
