@@ -92,3 +92,11 @@ running, is at least as current, and has storage that fits.
 - A purge encodes values against a new dictionary, and the reserve assumes that they do not grow much.
 - The limit bounds bytes, not time. 200 clients with transactions of 128 `ignore_value` puts on 1 MiB values queued over a minute
   of apply work.
+
+## The parts of the threshold
+
+| Part | Size |
+|---|---|
+| Reserve (`revstore_disk_reserve_bytes`) | A tombstone for every live key, a new index file, 32 to 48 MiB for one expiry job, and up to 5% of the storage for superseded versions |
+| Growth of the Raft log | What it lacks of 448 MiB, or of half the usable space on a small disk |
+| Margin | 256 MiB, or an eighth of the usable space on a small disk |

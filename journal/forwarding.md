@@ -41,3 +41,8 @@ Old and new alternated. The state was sampled every 2 s.
 The rule does nothing until a backlog has grown, so the slow run at 95 Mbit/s met the fault, and the three others did not. At 80 Mbit/s the
 log and the clients' writes leave room to gain only 2,300 revisions a second. A client with no other endpoint receives no events
 during the pause, and behind a slow disk it receives them in alternate intervals.
+
+## The limits on forwarded streams
+
+A member refuses seven of eight new watch streams once it forwards 16. Beyond one stream for each 8 MiB of its memory
+budget, it forwards only one for each connection.

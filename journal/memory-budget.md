@@ -96,3 +96,22 @@ because a client that reads 21 KB/s would then make others wait for hours instea
 ## Not covered
 
 A client that reads just fast enough can hold a share for long. [Random requests](resource-limits.md) found the other gaps.
+
+## How responses and scans are charged
+
+A response above 16 KiB holds memory from the start of its read until it is sent. That covers Range, Txn, `prev_kv`, History pages, restore plans and lease listings. A small response is at most 1/32 of its share (2 MiB on a large machine), and a medium one 1/8 of its share (64 MiB). A large one may take all of its share. Reads [take turns](../docs/memory.md#fairness) for memory. If none gets any for 7 s, or for 56 s while earlier responses advance, they fail with `too many large responses are in progress`.
+
+A RangeStream holds two chunks of about 1 MiB, and reads up to three more in advance. Those of all streams take at most a quarter of the share for small responses.
+
+A unary response through the JSON gateway counts three times, with 96 bytes more for each key, until its JSON is written. So it is limited to a third of the largest response. A request body above 16 KiB counts three times in the share of requests. A stream converts a response of any size to JSON in parts of 16 KiB; if it fails within one, that line is incomplete and the next has the error. A forwarded watch is passed on in parts, and holds 1 MiB, or 128 KiB during a migration.
+
+A read that scans takes a slot of one of three classes, so it never waits behind much longer ones. Its work is the size of what it loads, plus up to 1 KiB for each version that it loads or skips.
+
+| Work | Example | Slots |
+|---|---|---|
+| Up to 128 KiB, or a Range of one key | A point read | None needed, up to four running scans for each processor |
+| Up to 4 MiB | A page of 500 objects | One for two processors |
+| Up to 128 MiB | A page of 10,000 objects | One for two processors |
+| More | A sorted Range or a restore plan over a million keys; HashKV | One for four processors |
+
+Work beyond 4 MiB is [background work](../docs/admission.md#background-work). Reads of one class [take turns](../docs/memory.md#fairness), and wait until their deadline. A scan stops when its call is canceled or its deadline passes.

@@ -74,3 +74,13 @@ A client that did not run for 50 ms counted as a congested link: its kernel ackn
 |---|---|
 | Ignore a connection that its receive window limits | Rejected on paper. A relay or a sidecar before a slow link looks the same |
 | **The queue must advance in five samples without ever emptying** | A client that runs again takes the whole queue at once. A link that advances in every sample is detected as early as before |
+
+## The rules
+
+| Rule | Value |
+|---|---|
+| The link counts as congested | When bytes in the socket repeatedly stay unacknowledged for longer than a round trip, while their queue advances. A client that reads slowly or pauses does not count |
+| Compression then continues for | 5 s to 5 minutes: longer if the congestion keeps returning, or if the uncompressed output would probably congest the link again |
+| Never compressed | Messages below 512 bytes, those that would shrink by less than an eighth, and an unfragmented [large revision](../docs/watch.md#large-revisions) |
+
+Streams that send the same events at the same time share one compression.

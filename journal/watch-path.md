@@ -55,3 +55,25 @@ The path through a proxy had avoidable work, each time on a serial stage. `Bench
 | The member encodes the event. It searched for a delta and then tried Zstandard, which cannot gain for a value that kube-apiserver has encrypted | 25–41 | 6.3–7.7 |
 | The proxy parses it, now without a copy | 3.9–4.4 | 0.34 |
 | The proxy publishes it, now without the copy of `Hub.Publish` | 3.2–3.5 | Not measured |
+
+## Parameters of delivery
+
+A *feed* is the list of a range's recent events, which its watchers share.
+
+| Situation | Behaviour |
+|---|---|
+| The member is lightly loaded | Each event is sent as soon as it is applied |
+| The member sends many small responses | After a send, a stream collects events for up to 10 ms |
+| Several watchers of a stream have events | They take turns of about 128 KiB. Lagging ones take turns of one read from storage, which runs in the background, so current ones do not wait for it |
+| A revision is too large to keep in memory (above 8 MiB) | The watchers of its keys read it from storage. Other watchers are not affected. A proxy also loads its copy of the changed range again |
+| A watcher is behind its feed | It reads from storage, as fast as the client receives. Waiting watchers of the same range share one read |
+| Within 125 ms after a progress request, a client reads a missing key that starts with `/`, on any member or proxy | The stream's current `progress_notify` watchers are notified of that revision, at most once a millisecond (or 10,000 notifications a second). kube-apiserver starts a consistent list with such a read, and repeats its request only after 100 ms. Between members this needs cluster version 5 |
+
+| Resource, per member | Bound |
+|---|---|
+| Recent events and their compressed blocks | 64 MiB, or less with a small [memory budget](../docs/memory.md). Of those that all current watchers have taken, the last 16,384 |
+| Events read from storage and not yet sent | 48 MiB or less, likewise, plus about 100 KiB for each stream that stops reading, or 400 KiB within a large revision |
+| Size of one read from storage | From 32 KiB to 2 MiB. It grows with the history that the client has taken, and shrinks as that budget runs out |
+| Rate at which history is sent | The [background share](../docs/admission.md#background-work), but at least 1.5 times the write rate if the client and the processors allow it |
+| Simultaneous reads from storage | One per 2 cores, at least one |
+| Key order of the history that lagging watchers of narrow ranges have read | 4 bytes per event; up to 12 if it was read within the newest MiB of the log |
