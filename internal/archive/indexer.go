@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +18,9 @@ const (
 	defaultSpanPointCount = 512
 	tableConcurrency      = 3
 )
+
+// errPurgeRequested reports a table that is not stored, because the purge deletes its points.
+var errPurgeRequested = errors.New("a purge was requested after the table's first point")
 
 // pendingTable is a table that is being built and uploaded.
 type pendingTable struct {
@@ -47,6 +51,8 @@ type indexer struct {
 	committed, current pageBuffer
 	builders           errgroup.Group
 	spanWriters        sync.WaitGroup
+	// spanPurgeCount is the result of countPassedPurges at the first point of span.
+	spanPurgeCount int64
 }
 
 // addPage blocks while tableConcurrency tables are pending.
@@ -54,7 +60,7 @@ func (x *indexer) addPage(page []byte) {
 	x.current.pages, x.current.sizeBytes = append(x.current.pages, page), x.current.sizeBytes+len(page)
 	if x.current.sizeBytes >= tableBytes {
 		x.finishSpan() // The point may yet fail, so it shares no table with committed ones.
-		x.startTable(&x.current, x.getNextSequence())
+		x.startTable(&x.current, x.getNextSequence(), x.countPassedPurges())
 	}
 }
 
@@ -68,6 +74,7 @@ func (x *indexer) commitPoint(manifest *Manifest, previousRevision int64) {
 	}
 	if x.span.firstSequence == 0 {
 		x.span = span{firstSequence: manifest.Sequence, previousRevision: previousRevision}
+		x.spanPurgeCount = x.countPassedPurges()
 	}
 	x.span.lastSequence, x.span.lastRevision, x.spanChecksum = manifest.Sequence, manifest.Revision, manifest.Checksum
 	x.committed = pageBuffer{
@@ -81,8 +88,8 @@ func (x *indexer) commitPoint(manifest *Manifest, previousRevision int64) {
 	}
 }
 
-// startTable moves the pages of buffer to a table that expires with the point sequence.
-func (x *indexer) startTable(buffer *pageBuffer, sequence int64) {
+// startTable moves the pages of buffer to a table that expires with the point sequence. They follow purgeCount purges.
+func (x *indexer) startTable(buffer *pageBuffer, sequence, purgeCount int64) {
 	if buffer.sizeBytes == 0 {
 		return
 	}
@@ -103,6 +110,9 @@ func (x *indexer) startTable(buffer *pageBuffer, sequence int64) {
 			writer.appendEvent(event)
 		}
 		minRevision, maxRevision := events[0].Revision, events[len(events)-1].Revision
+		if pending.err = x.checkNoLaterPurge(x.ctx, purgeCount); pending.err != nil {
+			return nil
+		}
 		pending.table, pending.err = x.uploadTable(x.ctx, sequence, writer)
 		pending.table.MinRevision, pending.table.MaxRevision = minRevision, maxRevision
 		return nil
@@ -128,11 +138,11 @@ func (x *indexer) finishSpan() {
 	if x.span.firstSequence == 0 {
 		return
 	}
-	x.startTable(&x.committed, x.span.firstSequence)
+	x.startTable(&x.committed, x.span.firstSequence, x.spanPurgeCount)
 	index, tables := spanIndex{Key: x.span.formatKey(), ManifestChecksum: x.spanChecksum}, x.committed.tables
 	x.span, x.committed = span{}, pageBuffer{}
 	x.spanWriters.Go(func() {
-		if err := x.writeIndex(index, tables); err != nil {
+		if err := x.writeIndex(index, tables); err != nil && !errors.Is(err, errPurgeRequested) {
 			x.recordFailure(x.ctx, "cannot index points, so reads of their history will be slower", err)
 		}
 	})

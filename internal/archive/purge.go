@@ -81,5 +81,18 @@ func (a *archiver) countArchivedPurges() int64 {
 	return a.status.Bases[len(a.status.Bases)-1].Base.PurgeCount
 }
 
+// countPassedPurges returns the number of purges that precede every event after the last point.
+func (a *archiver) countPassedPurges() int64 { return max(a.passedPurgeCount, a.countArchivedPurges()) }
+
+// checkNoLaterPurge fails with errPurgeRequested if there are more than purgeCount requests. It asks the store, because
+// another archiver can have fulfilled one that this archiver has not seen.
+func (a *archiver) checkNoLaterPurge(ctx context.Context, purgeCount int64) error {
+	count, err := a.reader.countPurges(ctx)
+	if err == nil && count > purgeCount {
+		return errPurgeRequested
+	}
+	return err
+}
+
 // isPurging reports whether base fulfills a purge request, and so replaces all earlier ones.
 func (a *archiver) isPurging(base *Base) bool { return base.PurgeCount > a.countArchivedPurges() }

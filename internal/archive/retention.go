@@ -37,7 +37,9 @@ func (a *archiver) findOldestSequence(clusterTime time.Time) int64 {
 }
 
 // runDeletions deletes what a manifest has declared deletable, including the files that killed archivers have left there.
+// It repeats that after each checkIntervalCount intervals, because the upload of a stalled archiver can arrive later.
 func (a *archiver) runDeletions(ctx context.Context) {
+	var deletionTime time.Time
 	for deletedLimit := int64(1); ; {
 		var limit int64
 		select {
@@ -45,7 +47,7 @@ func (a *archiver) runDeletions(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if limit <= deletedLimit {
+		if limit <= 1 || limit <= deletedLimit && time.Since(deletionTime) < checkIntervalCount*a.Interval {
 			continue
 		}
 		err := errors.Join(
@@ -53,7 +55,7 @@ func (a *archiver) runDeletions(ctx context.Context) {
 			a.deleteBelow(ctx, limit, dataDirectory, "", parseDataKey),
 			a.deleteBelow(ctx, limit, manifestDirectory, formatManifestKey(limit), parseManifestKey))
 		if err == nil {
-			deletedLimit = limit
+			deletedLimit, deletionTime = limit, time.Now()
 		} else {
 			a.recordFailure(ctx, "cannot delete expired files", err)
 			_ = sleep(ctx, baseRetryIntervalCount*a.Interval)

@@ -182,7 +182,7 @@ func (a *archiver) startUpload(ctx context.Context) {
 	upload := &baseUpload{cancel: cancel, done: make(chan struct{})}
 	upload.base = Base{
 		FirstSequence: a.getNextSequence(), Recipients: a.Recipients.ListKeys(),
-		PurgeCount: max(a.passedPurgeCount, a.countArchivedPurges()),
+		PurgeCount: a.countPassedPurges(),
 	}
 	a.upload = upload
 	go func() {

@@ -98,6 +98,9 @@ func (s *Source) OpenPeriodBeforeGap(revision int64) (_ *client.Client, lastRevi
 // GetEndTime returns the time of the newest point that has been seen.
 func (s *Source) GetEndTime() time.Time { return s.layout.Load().getNewest().EndTime }
 
+// GetOldestRevision returns the first revision of the oldest period that has been seen.
+func (s *Source) GetOldestRevision() int64 { return int64(s.layout.Load().periods[0].OldestRevision) }
+
 // Close leaves the client of the cluster open.
 func (s *Source) Close() { _ = s.Client.Close() } // It has no connection.
 
@@ -148,15 +151,34 @@ func (s *Source) checkOrigin(ctx context.Context, current *layout) error {
 			return err
 		}
 		isRelated = header.CommitUnixNanos == current.window.OldestCommitUnixNanos
-	} else if last := current.getNewest().Last; !isRelated && last.CommitUnixNanos != 0 {
-		commitTime, _ := s.live.GetCommitTime(ctx, last.Revision) // It fails for a revision that the window lacks.
-		isRelated = commitTime.Equal(client.ConvertUnixNanos(last.CommitUnixNanos))
+	} else if !isRelated {
+		if isRelated, err = s.hasCommonRevision(ctx, current.periods); err != nil {
+			return err
+		}
 	}
 	if !isRelated {
 		return fmt.Errorf("%w: it holds cluster %x, whose history cluster %x does not continue",
 			ErrForeignArchive, archivedID, liveID)
 	}
 	return nil
+}
+
+// hasCommonRevision reports whether the window has the start or the end of one of periods. A cluster that was restored
+// to an earlier point has only the start, of which revision 1 has no commit time.
+func (s *Source) hasCommonRevision(ctx context.Context, periods []*archive.Period) (bool, error) {
+	for _, period := range slices.Backward(periods) {
+		for _, revision := range []kv.Revision{period.LastRevision, max(period.OldestRevision, 2)} {
+			commitTime, err := s.live.GetCommitTime(ctx, int64(revision))
+			if err != nil || commitTime.IsZero() {
+				continue // The window lacks that revision.
+			}
+			header, err := findHeader(ctx, period, revision)
+			if err != nil || commitTime.Equal(client.ConvertUnixNanos(header.CommitUnixNanos)) {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
 }
 
 func (l *layout) getNewest() *archive.Period { return l.periods[len(l.periods)-1] }

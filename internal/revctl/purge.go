@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
 const erasePollInterval = 200 * time.Millisecond
@@ -45,23 +46,24 @@ func (a *app) newPurgeCommand() *cobra.Command {
 	command.Flags().StringVar(&location, "archive", "",
 		"also have the archiver of `URL` replace all its points by a new base")
 	command.RunE = a.runConnected(func(ctx context.Context, _ []string) error {
-		purgeRevision, err := revision.resolveRevision(ctx, a)
-		if err != nil {
+		hasArchive := command.Flags().Changed("archive")
+		purgeRevision, resolveErr := revision.resolveRevision(ctx, a)
+		window, err := a.getWindow(ctx)
+		if hasArchive && revision.isBeforeWindow(resolveErr, window) {
+			purgeRevision, resolveErr = window.OldestRevision, nil
+		}
+		if err := cmp.Or(resolveErr, err); err != nil {
 			return err
 		}
 		if purgesAll == (purgeRevision != 0) {
 			return errors.New("give exactly one of --revision N, --at TIME and --all")
-		}
-		window, err := a.getWindow(ctx)
-		if err != nil {
-			return err
 		}
 		if purgesAll {
 			purgeRevision = window.Revision
 		}
 		question := fmt.Sprintf("%s\nIrreversibly discard the history of all keys before revision %d?", window, purgeRevision)
 		purgeArchive := func() error { return nil }
-		if command.Flags().Changed("archive") {
+		if hasArchive {
 			var warning string
 			if purgeArchive, warning, err = a.prepareArchivePurge(ctx, location, eraseTimeout); err != nil {
 				return err
@@ -72,10 +74,19 @@ func (a *app) newPurgeCommand() *cobra.Command {
 			return err
 		}
 		record, err := a.purgeHistory(ctx, purgeRevision)
+		// Members can still have expired versions in the files that a base copies, so the purge follows the window.
+		for hasArchive && errors.Is(err, rpctypes.ErrCompacted) {
+			advanced, windowErr := a.getWindow(ctx)
+			if windowErr != nil || advanced.OldestRevision <= purgeRevision {
+				break
+			}
+			purgeRevision = advanced.OldestRevision
+			record, err = a.purgeHistory(ctx, purgeRevision)
+		}
 		if err != nil {
 			return err
 		}
-		if command.Flags().Changed("archive") {
+		if hasArchive {
 			a.printNote("The purge does not reach backups: delete those that have the discarded versions.")
 		} else {
 			a.printNote("The purge does not reach backups or an archive: delete the backups that have the discarded " +

@@ -211,6 +211,13 @@ func (a *app) resolveSince(ctx context.Context, text string) (int64, error) {
 		a.printNote("--since %s starts after revision %d, because %s.", text, gapErr.Gap.GetRevision(), gapErr.Gap.DescribeBounds(formatTime))
 		return gapErr.Gap.GetRevision() + 1, nil
 	}
+	// The window begins after the last gap, so it would omit the earlier periods.
+	if errors.Is(err, rpctypes.ErrCompacted) && a.archive != nil && len(a.archive.ListGaps()) > 0 {
+		revision = a.archive.GetOldestRevision()
+		a.printNote("--since %s is before the archive, which starts at revision %d.", text, revision)
+		a.selectPeriod(revision)
+		return revision + 1, nil
+	}
 	if errors.Is(err, rpctypes.ErrCompacted) {
 		window, err := a.getWindow(ctx)
 		a.printNote("--since %s is before the history window. %s", text, window)
@@ -265,4 +272,11 @@ func (f *revisionFlags) resolveRevision(ctx context.Context, a *app) (int64, err
 	default:
 		return 0, nil
 	}
+}
+
+// isBeforeWindow reports whether resolveErr, from resolveRevision, is for a state that has left window. The revisions
+// that a restored cluster has skipped are inside it.
+func (f *revisionFlags) isBeforeWindow(resolveErr error, window windowRecord) bool {
+	revision, _ := strconv.ParseInt(strings.TrimSpace(f.revision), 10, 64) // It is zero with --at.
+	return errors.Is(resolveErr, rpctypes.ErrCompacted) && revision < window.OldestRevision
 }

@@ -354,11 +354,14 @@ func TestGapIsNeverReadOrListedAcross(t *testing.T) {
 			{"get", "/app/a", "--revision", fmt.Sprint(lastRevision + 1)},
 			{"restore", "/app/a", "--at", gapTime, "--yes"},
 			{"changes", "/app/", "--prefix", "--since", firstTime},
+			{"changes", "/app/", "--prefix", "--since", "24h"},
 		} {
 			f.requireRevctlError("the archive has a gap from", f.withArchive(arguments...)...)
 		}
 		require.Contains(t, f.runWithArchive("get", "/app/a", "--at", firstTime), "a1")
 		require.Contains(t, f.runWithArchive("history", "/app/b", "--until", firstTime), "create")
+		require.Contains(t, f.runWithArchive("history", "/app/b", "--since", "24h", "--until", firstTime), "create")
+		require.Contains(t, f.runWithArchive("undelete", "/app/", "--prefix", "--since", "24h", "--dry-run"), "/app/b")
 		require.Regexp(t, `(?s)-a1.*\+a2`, f.runWithArchive("diff", "/app/a", "--from", firstTime))
 		_, stderr := f.runRevctl(0, f.withArchive("history", "/app/a")...)
 		require.Contains(t, stderr, "The archive has a gap from")
@@ -371,6 +374,20 @@ func TestGapIsNeverReadOrListedAcross(t *testing.T) {
 	require.Equal(t, []string{"a2", "b1", "c1"}, f.listValues("/app/"))
 	f.runWithArchive("restore", "/app/", "--prefix", "--at", firstTime, "--yes")
 	require.Equal(t, []string{"a1", "b1"}, f.listValues("/app/"))
+}
+
+func TestClusterRestoredToEarlierPointUsesItsArchive(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
+	killArchiver := f.startArchiver()
+	f.waitForStatus(func(archive.Status) bool { return true })
+	restored := f.putAndWait("restored").Newest
+	f.putAndWait("discarded")
+	killArchiver()
+	f.restoreCluster(1, "--point", fmt.Sprint(restored.Sequence))
+	f.putValues("/marker", "live")
+	require.Contains(t, f.runWithArchive("get", "/marker"), "live")
+	require.Contains(t, f.runWithArchive("diff", "/marker", "--from", fmt.Sprint(restored.Revision)), "-restored")
 }
 
 func TestPurgeReachesArchive(t *testing.T) {
