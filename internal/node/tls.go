@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"log/slog"
 	"net"
@@ -33,6 +34,8 @@ type tlsReloader struct {
 	config   *tls.Config
 	// dialCertificate is the certificate that config presents to servers. Its Leaf is nil if there is none.
 	dialCertificate *tls.Certificate
+	// authorityExpiry is that of the last trusted authority to expire, because the file can keep replaced ones.
+	authorityExpiry time.Time
 }
 
 func newTLSReloader(settings TLSSettings, logger *slog.Logger) (*tlsReloader, error) {
@@ -121,18 +124,39 @@ func verifyRemoteAddress(ctx context.Context, certificate *x509.Certificate, rem
 		certificate.Subject.CommonName, certificate.IPAddresses, certificate.DNSNames, address, skipSANFlag)
 }
 
-// registerMetrics exports the earliest expiry of the certificates in use, if there are any.
+// registerMetrics exports the earliest expiry of the certificates in use, and that of the authorities, if there are any.
 func (r *tlsReloader) registerMetrics(registerer prometheus.Registerer, role string) {
 	if r.settings.CertFile == "" {
 		return
 	}
-	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "revstore_certificate_expiry_timestamp_seconds", Help: "Unix time at which the certificate in use expires.",
-		ConstLabels: prometheus.Labels{"role": role},
-	}, func() float64 {
+	registerExpiry := func(role string, getUnixSeconds func() int64) {
+		promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "revstore_certificate_expiry_timestamp_seconds", Help: "Unix time at which the certificate in use expires.",
+			ConstLabels: prometheus.Labels{"role": role},
+		}, func() float64 { return float64(getUnixSeconds()) })
+	}
+	registerExpiry(role, func() int64 {
 		config, dialLeaf := r.getConfigAndDialLeaf()
-		return float64(min(config.Certificates[0].Leaf.NotAfter.Unix(), dialLeaf.NotAfter.Unix()))
+		return min(config.Certificates[0].Leaf.NotAfter.Unix(), dialLeaf.NotAfter.Unix())
 	})
+	if r.settings.TrustedCAFile != "" {
+		registerExpiry(role+" authority", func() int64 {
+			r.getConfigAndDialLeaf() // It reloads the files.
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			return r.authorityExpiry.Unix()
+		})
+	}
+}
+
+// findLastExpiry returns the latest expiry of the PEM certificates in content.
+func findLastExpiry(content []byte) (expiry time.Time) {
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil && certificate.NotAfter.After(expiry) {
+			expiry = certificate.NotAfter
+		}
+	}
+	return expiry
 }
 
 func (r *tlsReloader) reloadFiles() (isChanged bool, err error) {
@@ -145,7 +169,10 @@ func (r *tlsReloader) reloadFiles() (isChanged bool, err error) {
 		return false, nil
 	}
 	r.contents = contents
-	return true, r.loadConfig()
+	if err = r.loadConfig(); err == nil {
+		r.authorityExpiry = findLastExpiry(contents[len(contents)-1])
+	}
+	return true, err
 }
 
 // loadConfig builds one configuration for both servers and dialers.

@@ -15,6 +15,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	corev1 "k8s.io/api/core/v1"
 
+	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/revctl/doctor"
 )
 
@@ -113,7 +114,8 @@ func (a *app) listFindings(ctx context.Context) []doctor.Finding {
 	if err := cmp.Or(listErr, windowErr); err != nil {
 		addFailure("status", "cluster", statusAdvice, fmt.Errorf("it serves no read, so kubeadm's settings were not checked: %w", err))
 	} else if kubeadm, err := a.readKubeadm(ctx); err != nil {
-		addFailure("kubeadm", "cluster", "If ConfigMaps or Pods are encrypted, give --encryption-config", err)
+		addFailure("kubeadm", "cluster",
+			"Use a --user that may read ConfigMaps and Pods and, if those are encrypted, give --encryption-config", err)
 	} else if kubeadm != nil {
 		findings = append(findings, doctor.CheckKubeadm(*kubeadm, cluster.Members)...)
 	}
@@ -163,12 +165,13 @@ func (a *app) readKubeadm(ctx context.Context) (*doctor.Kubeadm, error) {
 			if err != nil {
 				return nil, fmt.Errorf("%q: %w", pair.Key, err)
 			}
-			switch typed := object.Typed.(type) {
-			case *corev1.ConfigMap:
-				kubeadm.ClusterConfiguration = typed.Data["ClusterConfiguration"]
-			case *corev1.Pod:
-				if typed.Labels["component"] == "etcd" && len(typed.Spec.Containers) > 0 {
-					kubeadm.Images[typed.Name] = typed.Spec.Containers[0].Image
+			switch object.Kind.Kind {
+			case "ConfigMap":
+				kubeadm.ClusterConfiguration = kube.ConvertObject[corev1.ConfigMap](object).Data["ClusterConfiguration"]
+			case "Pod":
+				pod := kube.ConvertObject[corev1.Pod](object)
+				if pod.Labels["component"] == "etcd" && len(pod.Spec.Containers) > 0 {
+					kubeadm.Images[pod.Name] = pod.Spec.Containers[0].Image
 				}
 			}
 		}

@@ -27,6 +27,8 @@ func TestDoctorNamesEachRemedy(t *testing.T) {
 		ObjectMeta: metav1.ObjectMeta{Name: "etcd-cp1", Labels: map[string]string{"component": "etcd"}},
 		Spec:       corev1.PodSpec{Containers: []corev1.Container{{Image: "revstore:latest"}}},
 	}))
+	term.putValue("/registry/pods/kube-system/etcd-cp2", `{"apiVersion": "v1", "kind": "Pod",
+		"metadata": {"name": "etcd-cp2", "labels": {"component": "etcd"}}, "spec": {"containers": [{"image": "etcd"}]}}`)
 	_, err := term.cluster.AddMember(clustertest.NewContext(t), false)
 	require.NoError(t, err)
 	require.NoError(t, term.cluster.WaitUntilReady(clustertest.NewContext(t)))
@@ -35,6 +37,7 @@ func TestDoctorNamesEachRemedy(t *testing.T) {
 	require.Equal(t, 1, result.exitCode)
 	for _, expected := range []string{
 		"node4 (status)", "node1 (--initial-cluster): It omits node4", "edit configmap kubeadm-config", "pod/etcd-cp1 (image tag)",
+		"pod/etcd-cp2 (image tag)",
 	} {
 		require.Contains(t, result.stdout, expected)
 	}
@@ -44,6 +47,7 @@ func TestMemberUpdateMovesMemberToAnotherPeerURL(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{MemberCount: 3})
 	moved, peerURL := term.cluster.GetMembers()[2], clustertest.NewCluster(t, localcluster.Config{}).GetMembers()[0].PeerURL
 	term.requireFailure("expected http://HOST:PORT", "member update node3 --peer-urls 10.0.0.3")
+	term.requireFailure("with a port from 1 to 65535", "member update node3 --peer-urls http://127.0.0.1:0")
 	require.Contains(t, term.requireSuccess("member update node3 --peer-urls %s", peerURL), "Updated member node3")
 	require.NoError(t, moved.Stop())
 	require.NoError(t, moved.Start("--listen-peer-urls="+peerURL, "--initial-advertise-peer-urls="+peerURL,

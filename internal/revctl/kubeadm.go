@@ -54,8 +54,16 @@ func (a *app) newKubeadmCommand() *cobra.Command {
 	command.AddCommand(migrate, &cobra.Command{
 		Use: "restore FILE --nodes NODES --image-repository REPOSITORY", Args: requireArguments(1, 1),
 		Short: "Restore the backup that every node has at the path FILE",
-		RunE: func(_ *cobra.Command, arguments []string) error {
-			return printSteps("FILE", arguments[0], kubeadm.Cluster.PlanRestore)
+		RunE: func(_ *cobra.Command, arguments []string) (err error) {
+			identityPath := a.identityPath
+			if identityPath != "" {
+				if identityPath, err = kubeadm.CleanPath("--identity", identityPath); err != nil {
+					return err
+				}
+			}
+			return printSteps("FILE", arguments[0], func(cluster kubeadm.Cluster, path string) ([]kubeadm.Step, error) {
+				return cluster.PlanRestore(path, identityPath)
+			})
 		},
 	})
 	return command

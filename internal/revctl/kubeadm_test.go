@@ -1,9 +1,12 @@
 package revctl_test
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"filippo.io/age"
 	"github.com/stretchr/testify/require"
 )
 
@@ -26,4 +29,15 @@ func TestKubeadmValidatesFlags(t *testing.T) {
 	} {
 		require.Contains(t, runCommand(t, nil, strings.Fields("kubeadm "+arguments)...).stderr, expected)
 	}
+}
+
+func TestKubeadmRestorePassesIdentity(t *testing.T) {
+	identity, err := age.GenerateX25519Identity()
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "backup.key")
+	require.NoError(t, os.WriteFile(path, []byte(identity.String()), 0o600))
+	result := runCommand(t, nil, "kubeadm", "restore", "/backup", "--nodes=cp1=10.0.0.1", "--image-repository=r",
+		"--identity", path)
+	require.Contains(t, result.stdout, "snapshot status /backup --identity "+path)
+	require.Contains(t, result.stdout, "snapshot restore /backup --identity "+path)
 }

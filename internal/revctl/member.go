@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -236,8 +237,13 @@ func (a *app) validateNewMember(ctx context.Context, name string, peerURLs []str
 }
 
 func validatePeerURLs(peerURLs []string) error {
-	if _, err := types.NewURLs(peerURLs); err != nil {
-		return fmt.Errorf("--peer-urls is %q, expected http://HOST:PORT or https://HOST:PORT", strings.Join(peerURLs, ","))
+	hasInvalidPort := func(peerURL url.URL) bool {
+		port, err := strconv.ParseUint(peerURL.Port(), 10, 16)
+		return err != nil || port == 0
+	}
+	if parsed, err := types.NewURLs(peerURLs); err != nil || slices.ContainsFunc(parsed, hasInvalidPort) {
+		return fmt.Errorf("--peer-urls is %q, expected http://HOST:PORT or https://HOST:PORT with a port from 1 to 65535",
+			strings.Join(peerURLs, ","))
 	}
 	return nil
 }

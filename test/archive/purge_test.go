@@ -43,7 +43,9 @@ func TestOtherArchiverRestoresNoPurgedFile(t *testing.T) {
 	f.waitForStatus(func(status archive.Status) bool { return status.Newest.Sequence > lastSequence })
 
 	stopActive = f.startArchiverInProcess(f.newArchiverConfig(f.Store, time.Hour))
+	stopLoad := f.startLoad() // An idle cluster delays each point, and so the archiver's check for purge requests.
 	f.runRevctl(0, "purge", "--all", "--yes", "--archive", f.location)
+	stopLoad()
 	stopActive()
 	expectedKeys := listKeys(t, f.Store, "data", "")
 	stopIdle()
@@ -73,6 +75,7 @@ func TestPurgeOfArchiveAcceptsStateBeforeWindow(t *testing.T) {
 	f.purgeWindow(windowStart)
 	require.Contains(t, f.runWithArchive("get", "/marker", "--revision", leakRevision), "leaked")
 
+	f.startLoad()
 	f.requireRevctlError("outside the history window", "purge", "--at", leakTime, "--yes")
 	for _, flag := range []string{"--at=" + leakTime, "--revision=" + leakRevision} {
 		stdout, _ := f.runRevctl(0, "purge", flag, "--yes", "--archive", f.location)

@@ -91,7 +91,7 @@ func checkCertificates(member Member) (findings []Finding) {
 			findings = append(findings, Finding{
 				"certificates", member.Name,
 				fmt.Sprintf("Its %s certificate expires at %s", sample.GetLabel()[0].GetValue(), expiry.UTC().Format(time.RFC3339)),
-				`Overwrite the files, as "kubeadm certs renew all" does; no restart is needed`,
+				`Overwrite the files, as "kubeadm certs renew all" does for all but an authority; no restart is needed`,
 			})
 		}
 	}

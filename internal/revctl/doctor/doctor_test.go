@@ -84,6 +84,7 @@ func TestEachMistakeOfKubeadmIsFound(t *testing.T) {
 		{shipped, "r/etcd:1.0.0", "pod/etcd-a: image tag"},
 		{"etcd: {external: {endpoints: [a]}}", "r/etcd:1.0.0", ""},
 		{"etcd: {local: {dataDir: /var/lib/etcd}}", "r/etcd:100.0.0", "a: kubeadm, configmap/kubeadm-config: kubeadm"},
+		{strings.Replace(shipped, "100.0.0-kubeadm", "3.6.4-0", 1), "r/etcd:100.0.0", "configmap/kubeadm-config: kubeadm"},
 		{"etcd: [", "", "configmap/kubeadm-config: kubeadm"},
 	} {
 		kubeadm := doctor.Kubeadm{ClusterConfiguration: test.configuration, Images: map[string]string{"etcd-a": test.image}}

@@ -50,9 +50,10 @@ func CheckKubeadm(kubeadm Kubeadm, members []Member) (findings []Finding) {
 	}
 	local := configuration.Etcd.Local
 	configuredTag, err := version.ParseSemantic(local.ImageTag)
-	if local.ImageRepository == "" || err != nil {
+	if local.ImageRepository == "" || err != nil || configuredTag.LessThan(minSafeTag) {
 		addFinding("kubeadm", configurationSubject,
-			"Its etcd.local lacks an imageRepository or an imageTag that is a version, so an upgrade or a join can start stock etcd",
+			"Its etcd.local lacks an imageRepository or an imageTag above etcd's versions, "+
+				"so an upgrade or a join can start stock etcd",
 			editAdvice+"set the etcd section as in deploy/kubeadm.yaml")
 		configuredTag = minSafeTag
 	}

@@ -79,15 +79,22 @@ func (c Cluster) PlanMigration(etcdDirectory string) ([]Step, error) {
 	return p.steps, nil
 }
 
-// PlanRestore replaces the cluster's data with the backup at backupPath, which every node must have.
-func (c Cluster) PlanRestore(backupPath string) ([]Step, error) {
-	if strings.HasPrefix(backupPath, c.DataDirectory+"/") {
-		return nil, fmt.Errorf("FILE is %s, expected a path outside --data-dir %s", backupPath, c.DataDirectory)
+// PlanRestore replaces the cluster's data with the backup at backupPath, which every node must have, like the key at
+// identityPath unless that is empty.
+func (c Cluster) PlanRestore(backupPath, identityPath string) ([]Step, error) {
+	for name, path := range map[string]string{"FILE": backupPath, "--identity": identityPath} {
+		if strings.HasPrefix(path, c.DataDirectory+"/") {
+			return nil, fmt.Errorf("%s is %s, expected a path outside --data-dir %s", name, path, c.DataDirectory)
+		}
+	}
+	source := backupPath
+	if identityPath != "" {
+		source += " --identity " + identityPath
 	}
 	p, previousDirectory := &procedure{Cluster: c}, c.DataDirectory+".before-restore"
 	for _, node := range c.Nodes {
 		p.addStep(node, "Check the backup, before anything is stopped.",
-			"revctl snapshot status "+backupPath, "test ! -e "+previousDirectory)
+			"revctl snapshot status "+source, "test ! -e "+previousDirectory)
 	}
 	for _, node := range c.Nodes {
 		p.addStep(node, "Stop the control plane, and set the data aside. A running controller manager would delete restored objects.",
@@ -95,7 +102,7 @@ func (c Cluster) PlanRestore(backupPath string) ([]Step, error) {
 			"while pgrep -f '^[^ ]*kube-(apiserver|controller-manager) ' >/dev/null; do sleep 1; done",
 			waitForExit(node, standardPorts), fmt.Sprintf("[ ! -e %[1]s ] || mv %[1]s %[2]s", c.DataDirectory, previousDirectory))
 	}
-	restore := fmt.Sprintf("revctl snapshot restore %s --data-dir %s --voters %d", backupPath, c.DataDirectory, len(c.Nodes))
+	restore := fmt.Sprintf("revctl snapshot restore %s --data-dir %s --voters %d", source, c.DataDirectory, len(c.Nodes))
 	for index, node := range c.Nodes {
 		description := "Restore and start this member. Set REVISION first, as the step on " + c.Nodes[0].Name + " has printed it."
 		command := restore + ` --revision "${REVISION:?}"`
