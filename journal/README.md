@@ -22,6 +22,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [proxy-review](proxy-review.md): Four levels of tests for the proxy, and their findings.
 - [data-path-review](data-path-review.md): An independent review of the new data path.
 - [recovery-and-archive-check](recovery-and-archive-check.md): An independent test of recovery and the archive.
+- [archive-reads-and-operations-check](archive-reads-and-operations-check.md): An independent test of reads from the archive, and of fleet operations.
 - [access-check](access-check.md): An independent check of permissions and history reads.
 
 ## Replication and membership
