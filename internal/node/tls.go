@@ -131,7 +131,8 @@ func (r *tlsReloader) registerMetrics(registerer prometheus.Registerer, role str
 	}
 	registerExpiry := func(role string, getUnixSeconds func() int64) {
 		promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "revstore_certificate_expiry_timestamp_seconds", Help: "Unix time at which the certificate in use expires.",
+			Name:        "revstore_certificate_expiry_timestamp_seconds",
+			Help:        "Unix time at which the certificate in use, or the last trusted authority, expires.",
 			ConstLabels: prometheus.Labels{"role": role},
 		}, func() float64 { return float64(getUnixSeconds()) })
 	}
