@@ -229,3 +229,17 @@ So delivery under overload is a property of the server only if the generator has
 
 The election and the 1.4 GB were [reproduced only later](overload-tail.md): none of these 13 runs had an election, and the new code stayed below 550 MB. Only `a0e6e88` suspected its leader, twice in one run. To classify a
 recurrence, pass `--keep-data`: a follower logs `leader is silent` before it campaigns on a timeout, whereas a leader that transfers because of its apply lag logs `this member has fallen behind the others`.
+
+## The parameters
+
+A member has as many of its writes in the log as it applies in 250 ms: from 128 to 1,024, and at most about 4 MiB. Between distant members both upper limits grow by the writes of 1.5 times the round trips that a write needs, up to eightfold, and so does the count of 2,048 pending writes that marks an overload. Further writes wait on that member, so a lease renewal never finds a long backlog in the log. A write that has waited there for 5 s gets `too many requests`. A write whose caller has canceled or disconnected is not sent to the leader, nor sent again.
+
+A write bypasses the waiting ones, and is not refused for them, if its connection has at most a quarter as much pending as the connection of the average pending write. Each 4 KiB counts as one more write, also of a value above 16 KiB that is sent as a delta. The same holds for lease renewals. Such writes take up to half of the window, and at most 512 of them are pending. So a flood delays another connection's writes only by what is already in the log, and equally busy connections are served in order. A proxy is one connection, and a flood of one of its clients [affects the others](../docs/known-issues.md).
+
+A write below 2 KiB, such as that of a Node Lease, gets the same treatment while writes of 4 KiB and more have most of the pending bytes, whichever connection sends them. Both kinds together fill up to seven eighths of the window that way. Further small writes wait ahead of the large ones, and an overloaded member refuses them only once they have most of the pending and of the recent bytes. Records below 2 KiB also overtake the larger ones that wait on the leader, in up to half of each entry.
+
+Background work is charged its running time, and 1 ms for each MB that it sends. Its *share* is the time that it may use per second. The share falls while the queueing delay is above half of the base latency, as far as 0.25 s, and rises otherwise. While lagging watchers still need more than 10 GB, that threshold shrinks in proportion, down to an eighth. A snapshot or a backup alone gets at least 250 MB/s. A server without writes of its own does not slow background work.
+
+A lagging watcher or delta stream that reads fewer than 1.5 revisions per written revision is exempt from the share, so that it becomes current at any write rate that the client and the processors can follow.
+
+The expiry of history has its own pace: the lowest rate that keeps up with the writes.

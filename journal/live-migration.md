@@ -79,3 +79,10 @@ generator's priority and overlapped the two stores' reads; the two changes were 
 Foreign alarms were checked only at the start of an epoch, so two cutovers that overlapped during the comparison both completed.
 The alarms are now read again after the fence, which adds one request to the outage. etcd orders the two fences, so at most one
 cutover completes.
+
+## The steps of a cutover
+
+While the members hold writes, they acknowledge only what the copy has. The fence is checked again after the last events
+and leases are copied. Once revstore serves, it revokes the leases that were overdue in etcd. To end etcd's quorum,
+`cutover` removes all members but one, and adds a voter that never starts. Until etcd's leader has stepped down, it renews
+etcd's leases in revstore.

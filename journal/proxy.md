@@ -102,3 +102,20 @@ the three others used 1.1 to 1.6 cores and served almost nobody. A rolling resta
 The preferred endpoint must keep a session open for 10 to 20 s first, so a member in a crash loop attracts nobody. The old connection stays
 open until its last call ends; with the 2 s drain of a failover, a slow write failed in the test. A proxy never returns to an endpoint
 with more hops, because two proxies that list each other would form a cycle.
+
+## Timeouts and limits
+
+| Request or event | Behaviour |
+|---|---|
+| Linearizable read within a copied range | From the copy, after a barrier that a majority has confirmed. It is forwarded while the copy or an upstream proxy is catching up; a read that already waits checks that every 250 ms |
+| Write to one key | Batched with others, with at most 1,024 in flight. A compare-and-swap on a copied key is sent as a delta. It is withdrawn when its caller leaves, and gets `too many requests` if it is still unsent after 7 s |
+| Lease renewal | In batches for all clients. One that fails or has no answer after 250 ms is also sent to the other endpoints in turn. Only the first proxy of a chain repeats it. A proxy that [reaches no leader](../docs/formats/consensus.md#time) ends the stream with Unavailable, and resets new ones |
+| The member stops gracefully, or refuses writes | The proxy continues on another. As for a direct client, a write in flight fails with an unknown outcome if it is incomplete 2 s after the stop. If the proxy has no other endpoint, a member with a full disk forwards its writes |
+| The member dies, is silent for a second, or has no leader or confirms no barrier for 2 s while another endpoint does | Watches and reads continue on another. Writes in flight fail with an [unknown outcome](../docs/guarantees.md#what-an-error-means-for-a-write). A write that begins after 25 ms of silence waits for an answer to a probe, so it can move too |
+| The member is [slow](../docs/slow-members.md) | Nothing. The proxy moves to an endpoint that is not, and calls in progress end on the slow one |
+| The member refuses the delta stream ten times in a row | The proxy connects again, to another endpoint first |
+| The proxy's preferred member, chosen at random at its start, has been back for 10 to 20 s | Nothing. The proxy returns to it, so proxies stay spread over the members. Calls in progress end on the other member. It does not return to an upstream proxy that has a backlog |
+| The proxy's disk is full or damaged, or a delta does not match | Nothing. It drops the copies and loads them again, at most 30 s after space has returned |
+
+If a wider copy does not fit beside those that it replaces, they are dropped first. Beside thousands of watched ranges, a
+copy can start later, by 1 s for each 10,000.
