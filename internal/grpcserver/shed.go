@@ -104,12 +104,19 @@ func (s *Stream) shedCall(request []byte) (isRefused bool) {
 	if c.successors != nil && slices.Contains(trial.departedKeys, key) {
 		c.successors.isAmbiguous.Store(true) // The drain was premature.
 	}
-	isRefused, isSample := trial.handleCall(trialCall{
-		key: key, streamID: s.id,
-		isUnary: s.method.handleUnary != nil, canRetry: s.hasTimeForRetry(),
-	})
+	call := trialCall{key: key, streamID: s.id, isUnary: s.method.handleUnary != nil, canRetry: s.hasTimeForRetry()}
+	isRefused, isSample := trial.handleCall(call)
 	if isSample {
 		c.sendTrialPing(s.id)
+	}
+	if trial.result == isUndecided && call.isUnary {
+		if trial.cohort.addCall(key, trial.refusalCounts[key] == 1) {
+			c.sendTrialPing(trial.getCohortPingID())
+		}
+		if trial.cohort.hasDeparted() && c.state == stateOpen {
+			trial.result, trial.samples = hasOtherEndpoints, nil
+			c.drainIfDeparted(trial)
+		}
 	}
 	if isRefused {
 		c.server.metrics.shedCalls.Inc()
@@ -140,6 +147,7 @@ func (s *Stream) convertOverload(err error) error {
 func (s *Stream) recordEarlyFailure(err error) {
 	if c := s.connection; c.trial != nil && !errors.Is(err, c.server.config.Shed.Error) {
 		c.trial.samples = nil // The call may have been a retry.
+		c.trial.cohort.discardEvidence()
 	}
 }
 
@@ -154,6 +162,10 @@ func (c *connection) sendTrialPing(streamID uint32) {
 func (c *connection) handleTrialPing(payload [8]byte) {
 	tag, streamID := binary.BigEndian.Uint32(payload[:]), binary.BigEndian.Uint32(payload[4:])
 	trial := c.trial
+	if tag == trialPingTag && trial != nil && streamID == trial.getCohortPingID() {
+		c.handleCohortPing(trial)
+		return
+	}
 	sample := trial.findSample(streamID)
 	if tag != trialPingTag || sample == nil || sample.isWaiting || c.state != stateOpen {
 		return
@@ -172,6 +184,10 @@ func (c *connection) handleTrialPing(payload [8]byte) {
 		return
 	}
 	trial.recordDeparture(sample)
+	c.drainIfDeparted(trial)
+}
+
+func (c *connection) drainIfDeparted(trial *endpointTrial) {
 	if trial.result == hasOtherEndpoints && trial.epoch == c.server.getShedEpoch() {
 		c.server.metrics.shedConnections.Inc()
 		c.successors = c.server.reconnections.expectConnection(time.Now(), c.accepted.RemoteAddr())

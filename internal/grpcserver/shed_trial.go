@@ -55,10 +55,13 @@ type endpointTrial struct {
 	samples       []*trialSample
 	departedKeys  []requestKey
 	returnCount   int
+	cohort        trialCohort
 }
 
 func newEndpointTrial(epoch uint64) *endpointTrial {
-	return &endpointTrial{epoch: epoch, refusalCounts: map[requestKey]int{}}
+	return &endpointTrial{
+		epoch: epoch, refusalCounts: map[requestKey]int{}, cohort: trialCohort{hasReturned: map[requestKey]bool{}},
+	}
 }
 
 // handleCall reports whether call must be refused, and whether that starts the timeout of a sample.

@@ -129,3 +129,24 @@ func TestOnlyCallFromBeforeSheddingIsMovable(t *testing.T) {
 	require.False(t, sendUntilServed(retrying), "its retries have returned")
 	require.False(t, sendUntilServed(t.Context()))
 }
+
+func TestCohortDepartsOnlyAfterItsPingsAndLaterCalls(t *testing.T) {
+	for returnCount, expected := range map[int]bool{cohortCallCount / 4: true, cohortCallCount / 2: false} {
+		cohort := newEndpointTrial(1).cohort
+		addCalls := func(firstHash, count int, isNew bool) (pingCount int) {
+			for hash := firstHash; hash < firstHash+count; hash++ {
+				require.False(t, cohort.hasDeparted())
+				if cohort.addCall(requestKey{hash: uint64(hash)}, isNew) {
+					pingCount++
+				}
+			}
+			return pingCount
+		}
+		require.Equal(t, 1, addCalls(0, 3*cohortCallCount, true))
+		cohort.pingCount = cohortPingCount
+		addCalls(cohortCallCount, 2*cohortCallCount, false)
+		addCalls(0, returnCount, false)
+		addCalls(1000, cohortCallCount, true)
+		require.Equal(t, expected, cohort.hasDeparted())
+	}
+}
