@@ -86,8 +86,9 @@ type Config struct {
 	Memory membudget.Budget
 	// FetchPeerAccess returns the newest users and roles that a reachable member has applied. It is nil on a proxy.
 	FetchPeerAccess func(context.Context) *auth.State
-	// GetShedEpoch is GetEpoch of grpcserver.ShedConfig.
-	GetShedEpoch func() uint64
+	// These are GetEpoch and RecordRefusal of grpcserver.ShedConfig.
+	GetShedEpoch   func() uint64
+	RecordShedCall func()
 	// Admission is the controller of the Backend. The default is one that sees no writes.
 	Admission *admission.Controller
 	// StallTimeout is how long a client may stop transferring a message whose memory or disk space other calls need.
@@ -162,7 +163,7 @@ func NewServer(config Config) *Server {
 		OverloadError:      rpctypes.ErrGRPCRequestTooManyRequests,
 		Memory:             config.Memory,
 		StallTimeout:       config.StallTimeout,
-		Shed:               newShedConfig(config.GetShedEpoch),
+		Shed:               newShedConfig(config.GetShedEpoch, config.RecordShedCall),
 		Registerer:         config.Registry,
 	})
 

@@ -13,9 +13,10 @@ import (
 var errMemberSlow = grpcstatus.Error(codes.Unavailable, "revstore: member is slow, and moves its streams to others")
 
 // newShedConfig selects the frequent calls that clientv3 repeats. Other calls leave with their connection.
-func newShedConfig(getEpoch func() uint64) grpcserver.ShedConfig {
+func newShedConfig(getEpoch func() uint64, recordRefusal func()) grpcserver.ShedConfig {
 	return grpcserver.ShedConfig{
-		GetEpoch: getEpoch, ClientKey: rpctypes.MetadataClientAPIVersionKey, Error: status.ErrWriteNotSent,
+		GetEpoch: getEpoch, RecordRefusal: recordRefusal,
+		ClientKey: rpctypes.MetadataClientAPIVersionKey, Error: status.ErrWriteNotSent,
 		Methods: []string{
 			pb.KV_Range_FullMethodName, pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName,
 			pb.KV_Txn_FullMethodName, pb.Watch_Watch_FullMethodName,

@@ -88,7 +88,8 @@ func (n *Node) stepApply() bool {
 		n.fetch.isInstalling = true
 		n.mutex.Unlock()
 		return n.installSnapshot(state)
-	case n.failure != nil, n.fetch.staged != nil, len(queue.entries) == 0 && !n.isCheckpointDue():
+	case n.failure != nil, n.fetch.staged != nil, n.outliers.PausesApply(),
+		len(queue.entries) == 0 && !n.isCheckpointDue():
 		n.mutex.Unlock()
 		return false
 	case len(queue.entries) > 0 && isPlaceholder(queue.entries[0]):

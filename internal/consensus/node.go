@@ -34,9 +34,9 @@ type Node struct {
 	countsSlowCommits atomic.Bool
 	// isDiskFull is set by SetDiskFull.
 	isDiskFull atomic.Bool
-	// canJump is set by SetCanJump.
-	canJump atomic.Bool
-	logEnd  logEnd
+	// These are set by SetCanJump and RecordShedCall.
+	canJump, hasShedCall atomic.Bool
+	logEnd               logEnd
 	// omitsRecords is set by SetOmitsRecords.
 	omitsRecords atomic.Bool
 	// forgottenMembers is the result of Config.ListForgottenMembers at an unverified start.

@@ -31,6 +31,9 @@ func (n *Node) SetHealth(health Health) {
 // DeclineLeadership tells the other members that this one is about to stop, whatever its priority.
 func (n *Node) DeclineLeadership() { n.update(func() { n.isStopping = true }) }
 
+// RecordShedCall records that a call was refused in order to move its client. It takes no lock.
+func (n *Node) RecordShedCall() { n.hasShedCall.Store(true) }
+
 func (n *Node) updateReluctance() {
 	n.election.SetReluctant(slices.Contains(n.health.UnfitIDs, n.id) || n.outliers.IsReluctant())
 }
@@ -45,10 +48,14 @@ func (n *Node) getBusyDuration(isBusy bool, busySince time.Duration) time.Durati
 
 // tickOutliers runs in a tick that was due lateness ago.
 func (n *Node) tickOutliers(lateness time.Duration) {
+	wasApplyPaused := n.outliers.PausesApply()
 	isProbeDue := n.outliers.RecordTick(outlier.Tick{
 		Now: n.now, Lateness: lateness, SyncDuration: n.getBusyDuration(n.appends.isBusy, n.appends.busySince),
-		CommitIndex: n.commitIndex, AppliedIndex: n.applied.Index,
+		CommitIndex: n.commitIndex, AppliedIndex: n.applied.Index, HasRefusedCall: n.hasShedCall.Swap(false),
 	})
+	if wasApplyPaused && !n.outliers.PausesApply() {
+		n.applySignal.notify()
+	}
 	n.proposals.SetPaused(n.leadership == nil && n.outliers.IsSuspect())
 	if !isProbeDue {
 		return

@@ -34,6 +34,8 @@ type ShedConfig struct {
 	// GetEpoch, if not nil, runs for each call. It returns zero unless the server sheds its clients. Each other value
 	// discards what the server knows of their endpoints.
 	GetEpoch func() uint64
+	// RecordRefusal, if not nil, runs for each call that gets Error before its handler.
+	RecordRefusal func()
 	// Clients that send metadata with ClientKey repeat a call of Methods after Error, on their next endpoint.
 	Methods   []string
 	ClientKey string
@@ -120,6 +122,9 @@ func (s *Stream) shedCall(request []byte) (isRefused bool) {
 	}
 	if isRefused {
 		c.server.metrics.shedCalls.Inc()
+		if recordRefusal := c.server.config.Shed.RecordRefusal; recordRefusal != nil {
+			recordRefusal()
+		}
 	} else {
 		s.admittedEpoch.Store(trial.epoch)
 	}

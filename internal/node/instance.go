@@ -183,7 +183,7 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 		Backend: current.Replica, Member: current.Replica, Admission: current.GetAdmission(), Registry: registry,
 		Forwarder: current.peers, Etcd: current.etcd, Renewer: current.renewer,
 		ReturnedRevisions: &n.returnedRevisions,
-		GetShedEpoch:      n.config.selectShedEpoch(current.Replica),
+		GetShedEpoch:      n.config.selectShedEpoch(current.Replica), RecordShedCall: current.Replica.GetConsensus().RecordShedCall,
 		FetchPeerAccess: func(ctx context.Context) *auth.State {
 			return n.fetchNewestAccess(ctx, current.peers.Config.ListEndpoints(), identity.Cluster.ID)
 		},

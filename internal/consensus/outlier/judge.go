@@ -50,6 +50,8 @@ type Tick struct {
 	// Lateness is the time since the tick was due, and SyncDuration that of the log write in progress, if any.
 	Lateness, SyncDuration    time.Duration
 	CommitIndex, AppliedIndex uint64
+	// HasRefusedCall reports that a call was refused since the last tick, in order to move its client.
+	HasRefusedCall bool
 }
 
 // Member is the state of this member and its cluster.
@@ -108,6 +110,9 @@ type Judge struct {
 	// exceeds suspectLag. That is zero if it would not shed its clients.
 	suspicionTime, probationEndTime, suspectLag time.Duration
 
+	// shedStartTime is the last tick at which this member did not shed its clients.
+	shedStartTime, applyPauseEndTime time.Duration
+
 	// normalTime is the last evaluation at which this member's delay was not above the threshold.
 	normalTime time.Duration
 	// cause is kept until holdEndTime, which is holdDuration after the last evidence.
@@ -143,6 +148,7 @@ func (j *Judge) RecordTick(tick Tick) (isProbeDue bool) {
 	lag := j.commitLag.updateLag(tick.Now, tick.CommitIndex, j.getMajorityCommitIndex())
 	j.commitLags.addSample(lag)
 	j.updateSuspicion(lag)
+	j.updateApplyPause(lag+tick.Now-j.awaitedTime, tick.HasRefusedCall)
 	isSlotOver := tick.Now >= j.slotEndTime
 	if isSlotOver {
 		j.endSlot()

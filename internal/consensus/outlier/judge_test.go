@@ -13,11 +13,11 @@ const testTickInterval = 10 * time.Millisecond
 // testMember is a Judge with constant delays. Package simulation tests the faults that need Raft.
 type testMember struct {
 	*Judge
-	lateness, linkDelay, syncDuration time.Duration
-	isApplyStalled, isLogStalled      bool
-	milliCores                        int
-	cpuTime                           time.Duration
-	commitIndex, appliedIndex         uint64
+	lateness, linkDelay, syncDuration        time.Duration
+	isApplyStalled, isLogStalled, isRefusing bool
+	milliCores                               int
+	cpuTime                                  time.Duration
+	commitIndex, appliedIndex                uint64
 }
 
 type testProbe struct {
@@ -79,6 +79,7 @@ func (c *testCluster) tickMember(id uint64) {
 	}
 	tick := Tick{
 		Now: c.now, Lateness: m.lateness, SyncDuration: m.syncDuration, CommitIndex: m.commitIndex, AppliedIndex: m.appliedIndex,
+		HasRefusedCall: m.isRefusing,
 	}
 	if !m.RecordTick(tick) {
 		return
@@ -203,4 +204,23 @@ func TestMembersThatAreEquallyBehindAreNotSuspect(t *testing.T) {
 			require.False(t, m.IsSuspect() || m.GetVerdict().ShedsClients)
 		}
 	}
+}
+
+func TestApplyPausesOnlyWhileStarvedMemberRefusesCalls(t *testing.T) {
+	c := newTestCluster(t)
+	m := c.members[2]
+	requirePauseAfter := func(duration time.Duration, expected bool) {
+		c.runFor(t, duration)
+		require.True(t, m.GetVerdict().ShedsClients)
+		require.Equal(t, expected, m.PausesApply())
+	}
+	m.lateness, m.isRefusing = 90*time.Millisecond, true
+	requirePauseAfter(600*time.Millisecond, false)
+	m.isApplyStalled = true
+	requirePauseAfter(2*minPausedLag, true)
+	m.isRefusing = false
+	requirePauseAfter(trialTimeout, false)
+	m.isRefusing = true
+	requirePauseAfter(slotDuration, true)
+	requirePauseAfter(maxApplyPause, false)
 }
