@@ -10,9 +10,8 @@ import (
 const (
 	// minSuspectLag keeps the scheduling delays of a healthy member from holding its writes.
 	minSuspectLag = 50 * time.Millisecond
-	// probationDuration covers the election after a takeover, and the evidence against the former leader as a follower.
-	probationDuration = 800 * time.Millisecond
-	// maxSuspicionDuration ends a suspicion that has led to no verdict.
+	// maxSuspicionDuration ends a suspicion that has led to no verdict. It covers the election after a takeover, and the
+	// evidence against the former leader as a follower.
 	maxSuspicionDuration = time.Second
 	// A sample is added to commitLag after 1/lagResolution of the present lag, so their number is logarithmic in it.
 	lagResolution = 16
@@ -65,10 +64,10 @@ func (j *Judge) IsSuspect() bool {
 	return j.suspicionTime != 0 && j.now-j.suspicionTime < maxSuspicionDuration && j.cause == CauseNone
 }
 
-// HandleLeadershipLoss makes this member suspect if a majority has found it a slow leader.
+// HandleLeadershipLoss makes this member suspect if it was a slow leader.
 func (j *Judge) HandleLeadershipLoss(now time.Duration) {
-	if now < j.takeover.accusationEndTime {
-		j.now, j.suspicionTime, j.probationEndTime = now, now, now+probationDuration
+	if now < j.takeover.accusationEndTime || j.HasFullLinks() {
+		j.now, j.suspicionTime, j.probationEndTime = now, now, now+maxSuspicionDuration
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 const (
 	// candidacyDelay lets the candidates hear of each other, so that only one campaigns.
 	candidacyDelay = 2 * activeProbeInterval
+	// fullLinkDelay is the queueing delay from which a leader regards its links to a majority as full.
+	fullLinkDelay = slotDuration
 	// campaignRetryDelay separates the campaigns of one member.
 	campaignRetryDelay = 2 * time.Second
 	// After a takeover, the former leader's queues have confirmationDelay to drain before its delays count as evidence.
@@ -50,9 +52,16 @@ func (j *Judge) ExpectsTakeover() bool {
 	return j.report.SupportsTakeover || j.isAccused(j.config.MemberID) && j.takeover.formerLeaderID == 0
 }
 
-// HasFullLinks reports whether a majority finds this member a slow leader, and pauses do not explain that.
+// HasFullLinks reports whether this member is a slow leader for a majority, and pauses do not explain that. The
+// accusations can wait on the same links, so its own round trips count too.
 func (j *Judge) HasFullLinks() bool {
-	return j.isAccused(j.config.MemberID) && j.pauses.typical < minOutlierDelay
+	queueingDelay := j.getMajorityValue(func(id uint64) time.Duration {
+		if found := j.findPeer(id); found != nil {
+			return max(1, found.getQueueingDelay(), j.now-found.receiveTime-maxProbeInterval)
+		}
+		return 1
+	})
+	return (j.isAccused(j.config.MemberID) || queueingDelay >= fullLinkDelay) && j.pauses.typical < minOutlierDelay
 }
 
 // getLeaderSlowness returns the leader's delay in percent of the threshold for a replacement by candidate, or zero.
