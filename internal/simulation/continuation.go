@@ -99,6 +99,17 @@ func (h *history) tryRecordSupersededChange(applied change) (isSuperseded bool) 
 	return true
 }
 
+// checkSupersededChangesAreHidden exempts a process that has restarted with such a change, and does not serve yet.
+func (h *history) checkSupersededChangesAreHidden(p *process) {
+	if len(h.supersededChanges) == 0 {
+		return
+	}
+	revision := int64(p.getStore().GetRevision())
+	if applied, isSuperseded := h.supersededChanges[revision]; isSuperseded && p.replica.GetStatus().IsServing {
+		h.cluster.reportViolation("revision %d changed: member %d serves %v", revision, p.member.id, applied.events)
+	}
+}
+
 // listSurvivingValues returns the value of each key just before the jump.
 func (h *history) listSurvivingValues() map[string]string {
 	values := map[string]string{}

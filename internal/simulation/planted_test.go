@@ -116,7 +116,7 @@ var scriptedBugs = []plantedBug{
 	}, "revision [0-9]+ changed"},
 	{"SupersededEntriesAreInvisibleBeforeJump", []edit{
 		{"consensus/apply.go", "batch.IsProvisional = o.state.isProvisional()", "batch.IsProvisional = false"},
-	}, "delivered|read|answered"},
+	}, "revision [0-9]+ changed"},
 	{"WithoutSnapshotsDetectsRestoredFiles", []edit{
 		{"wal/origin.go", "> ChangeTimeTolerance", "> time.Hour"},
 	}, "was elected and lacks"},
