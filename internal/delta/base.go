@@ -21,6 +21,8 @@ const (
 	maxDenseBytes  = 320 << 10
 	sparseStride   = 8
 	hashMultiplier = 0x9E3779B97F4A7C15
+	// tagShift selects the bits of a hash below those that select its slot.
+	tagShift = 12
 )
 
 // hashTable maps a hash to the last position that was added with it, or to zero.
@@ -40,21 +42,45 @@ func (t *hashTable) resetTable(entryCount, maxTableBits int) {
 
 func (t *hashTable) getSlot(hash uint64) *uint32 { return &t.positions[hash>>(t.shift&63)] }
 
+// taggedTable is a hashTable whose entries hold more bits of the hash above their position. A lookup of an absent string
+// then reads no byte of the base, which for a dictionary is a second, dependent cache miss.
+type taggedTable struct {
+	hashTable
+	positionMask uint32
+}
+
+func (t *taggedTable) resetTable(entryCount, maxTableBits, dataBytes int) {
+	t.hashTable.resetTable(entryCount, maxTableBits)
+	t.positionMask = 1<<bits.Len(uint(dataBytes)) - 1
+}
+
+func (t *taggedTable) getTag(hash uint64) uint32 { return uint32(hash>>tagShift) &^ t.positionMask }
+
+func (t *taggedTable) addPosition(hash uint64, position int) {
+	*t.getSlot(hash) = t.getTag(hash) | uint32(position)
+}
+
+func (t *taggedTable) mayContain(hash uint64) bool {
+	return *t.getSlot(hash)^t.getTag(hash) <= t.positionMask
+}
+
+func (t *taggedTable) getPosition(hash uint64) int { return int(*t.getSlot(hash) & t.positionMask) }
+
 // indexedBase is a string that deltas copy from.
 type indexedBase struct {
 	data  []byte
-	words hashTable
+	words taggedTable
 	// long is set only for a dictionary. In repetitive text a word occurs at many positions, and a longer string
 	// tells which of them continues like the target.
-	long hashTable
+	long taggedTable
 }
 
 // indexVersion makes data the base, with a sparse index that is quick to build.
 func (b *indexedBase) indexVersion(data []byte) {
 	b.data = data
-	b.words.resetTable(len(data)/versionStride, maxWordTableBits)
+	b.words.resetTable(len(data)/versionStride, maxWordTableBits, len(data))
 	for position := 0; position+wordBytes <= len(data); position += versionStride {
-		*b.words.getSlot(loadWord(data, position) * hashMultiplier) = uint32(position)
+		b.words.addPosition(loadWord(data, position)*hashMultiplier, position)
 	}
 }
 
@@ -71,42 +97,37 @@ func (d *Dictionary) Reset(data []byte) {
 		wordTableBits = bits.Len(uint(len(data) / sparseStride))
 		longTableBits = wordTableBits
 	}
-	b.words.resetTable(len(data), wordTableBits)
-	b.long.resetTable(len(data), longTableBits)
+	b.words.resetTable(len(data), wordTableBits, len(data))
+	b.long.resetTable(len(data), longTableBits, len(data))
 	for position := 0; position+longBytes <= len(data); position += stride {
-		*b.words.getSlot(loadWord(data, position) * hashMultiplier) = uint32(position)
-		*b.long.getSlot(hashLong(data[position:])) = uint32(position)
+		b.words.addPosition(loadWord(data, position)*hashMultiplier, position)
+		b.long.addPosition(hashLong(data[position:]), position)
 	}
 }
 
-// findMatch returns a position at which the base has word, the first word of text, or -1. It prefers expected.
-func (b *indexedBase) findMatch(text []byte, word uint64, expected int) int {
-	if expected+wordBytes <= len(b.data) && loadWord(b.data, expected) == word {
-		return expected
-	}
-	if len(b.data) < wordBytes {
-		return -1
-	}
-	candidate := int(*b.words.getSlot(word * hashMultiplier))
-	if loadWord(b.data, candidate) != word {
-		return -1
-	}
+// findCandidate returns a position of the base that probably starts like text, whose first word has wordHash. It
+// requires b.words.mayContain(wordHash).
+func (b *indexedBase) findCandidate(text []byte, wordHash uint64) int {
 	if b.long.positions != nil && len(text) >= longBytes {
-		if longCandidate := int(*b.long.getSlot(hashLong(text))); loadWord(b.data, longCandidate) == word {
-			return longCandidate
+		if longHash := hashLong(text); b.long.mayContain(longHash) {
+			return b.long.getPosition(longHash)
 		}
 	}
-	return candidate
+	return b.words.getPosition(wordHash)
 }
 
 // findContinuation returns the source and length of a match at position, where the previous one ended. It looks up the
-// long string that ends with the word at position, because too little may follow for findMatch to use one.
+// long string that ends with the word at position, because too little may follow for findCandidate to use one.
 func (b *indexedBase) findContinuation(target []byte, position int) (source, length int) {
 	const contextBytes = longBytes - wordBytes
 	if b.long.positions == nil || position < contextBytes || len(b.data) < longBytes {
 		return 0, 0
 	}
-	source = int(*b.long.getSlot(hashLong(target[position-contextBytes:]))) + contextBytes
+	hash := hashLong(target[position-contextBytes:])
+	if !b.long.mayContain(hash) {
+		return 0, 0
+	}
+	source = b.long.getPosition(hash) + contextBytes
 	return source, CountCommonBytes(b.data[source:], target[position:])
 }
 

@@ -59,6 +59,12 @@ func TestLongMatchReplacesShortOnes(t *testing.T) {
 	require.LessOrEqual(t, len(encoded), 5, "expected one instruction")
 }
 
+func TestZeroDictionaryIsEmpty(t *testing.T) {
+	var encoder delta.Encoder
+	target := bytes.Repeat(generateBytes(1, 40), 3)
+	require.Equal(t, encoder.Encode(nil, nil, target), encoder.EncodeWithDictionary(nil, new(delta.Dictionary), target))
+}
+
 func TestEncodingIsIndependentOfEarlierCalls(t *testing.T) {
 	var reused delta.Encoder
 	rapid.Check(t, func(t *rapid.T) {

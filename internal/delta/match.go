@@ -40,12 +40,17 @@ func (m *matcher) findMatches(base *indexedBase, target []byte) []match {
 	literalStart, baseShift := 0, 0
 	for position := 0; position+wordBytes <= len(target); {
 		word := loadWord(target, position)
-		slot := m.earlier.getSlot(word * hashMultiplier)
+		hash := word * hashMultiplier
+		slot := m.earlier.getSlot(hash)
 		earlier := int(*slot)
 		*slot = uint32(position)
 
-		source, length, isFromBase := base.findMatch(target[position:], word, position+baseShift), 0, true
-		if source >= 0 {
+		source, length, isFromBase := position+baseShift, 0, true
+		isFound := source+wordBytes <= len(base.data) && loadWord(base.data, source) == word
+		if !isFound && len(base.data) >= wordBytes && base.words.mayContain(hash) {
+			source, isFound = base.findCandidate(target[position:], hash), true
+		}
+		if isFound {
 			length = CountCommonBytes(base.data[source:], target[position:])
 		}
 		if position == literalStart && length < longBytes {
@@ -58,7 +63,7 @@ func (m *matcher) findMatches(base *indexedBase, target []byte) []match {
 				source, length, isFromBase = earlier, earlierLength, false
 			}
 		}
-		if length == 0 {
+		if length < minCopyBytes {
 			position += 1 + m.skippedBytes + (position-literalStart)>>accelerationShift
 			continue
 		}
