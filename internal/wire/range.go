@@ -4,10 +4,12 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/protofield"
 )
 
 const (
@@ -98,3 +100,19 @@ func (e *RangeEncoder) EncodeChunk(summary *etcdserverpb.RangeResponse) mem.Buff
 
 // Reset discards the added keys.
 func (e *RangeEncoder) Reset() { e.Encode(nil).Free() }
+
+// DecodeStreamedKeys returns the kvs of an encoded RangeStreamResponse. Their keys and values alias message.
+func DecodeStreamedKeys(message []byte) (versions []*mvccpb.KeyValue, err error) {
+	outer := protofield.Reader{Remaining: message}
+	for outer.ReadField() {
+		inner := protofield.Reader{Remaining: outer.Bytes}
+		for outer.Number == fieldRangeResponse && inner.ReadField() {
+			if inner.Number == fieldRangeKeyValues {
+				version := new(mvccpb.KeyValue)
+				versions, inner.Err = append(versions, version), decodeKeyValue(inner.Bytes, version)
+			}
+		}
+		outer.Err = inner.Err
+	}
+	return versions, outer.Err
+}

@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,11 +10,13 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/upstream"
+	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 // Scanner reads ranges of any size through a FailoverClient.
@@ -142,18 +145,17 @@ func scanRange(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := pb.NewKVClient(session.Connection).RangeStream(ctx, remaining)
-	var nextChunk func() (*pb.RangeStreamResponse, error)
+	var nextChunk func() ([]*mvccpb.KeyValue, error)
 	if err == nil {
 		nextChunk = startReceive(stream)
 	}
 	for err == nil {
-		var chunk *pb.RangeStreamResponse
-		chunk, err = nextChunk()
+		var versions []*mvccpb.KeyValue
+		versions, err = nextChunk()
 		if err == nil {
 			nextChunk = startReceive(stream)
 		}
-		versions := chunk.GetRangeResponse().GetKvs()
-		if len(versions) == 0 {
+		if err != nil || len(versions) == 0 {
 			continue
 		}
 		err = visit(versions)
@@ -173,16 +175,25 @@ func scanRange(
 }
 
 // startReceive inflates and decodes the next chunk while the caller works on the last.
-func startReceive(stream pb.KV_RangeStreamClient) (waitForChunk func() (*pb.RangeStreamResponse, error)) {
-	var chunk *pb.RangeStreamResponse
+func startReceive(stream pb.KV_RangeStreamClient) (waitForChunk func() ([]*mvccpb.KeyValue, error)) {
+	var versions []*mvccpb.KeyValue
 	var err error
 	received := make(chan struct{})
 	go func() {
 		defer close(received)
-		chunk, err = stream.Recv()
+		var encoded mem.BufferSlice
+		if err = stream.RecvMsg(&encoded); err == nil {
+			defer encoded.Free()
+			// Unlike Materialize, Join does not clear its result first.
+			parts := make([][]byte, len(encoded))
+			for index, buffer := range encoded {
+				parts[index] = buffer.ReadOnlyData()
+			}
+			versions, err = wire.DecodeStreamedKeys(bytes.Join(parts, nil))
+		}
 	}()
-	return func() (*pb.RangeStreamResponse, error) {
+	return func() ([]*mvccpb.KeyValue, error) {
 		<-received
-		return chunk, err
+		return versions, err
 	}
 }
