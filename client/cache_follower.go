@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -98,7 +99,10 @@ func (f *cacheFollower) loadRange(ctx context.Context, link *upstream.FailoverCl
 	var versions []*mvccpb.KeyValue
 	scanner := reads.Scanner{FailoverClient: link}
 	summary, err := scanner.ScanRange(ctx, wire.NewRangeRequest(f.keys), func(chunk []*mvccpb.KeyValue) error {
-		versions = append(versions, chunk...)
+		// A version that the cache keeps must not retain its whole chunk.
+		for _, version := range chunk {
+			versions = append(versions, proto.CloneOf(version))
+		}
 		return nil
 	})
 	if err != nil {

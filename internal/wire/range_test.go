@@ -2,6 +2,7 @@ package wire_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,4 +68,31 @@ func TestRangeResponseRetainsLittleMoreThanItsSize(t *testing.T) {
 			encoded.Free()
 		}
 	}
+}
+
+func FuzzDecodeStreamedKeysMatchesProtobuf(f *testing.F) {
+	seed, err := proto.Marshal(&etcdserverpb.RangeStreamResponse{RangeResponse: &etcdserverpb.RangeResponse{
+		Header: &etcdserverpb.ResponseHeader{Revision: 9}, Count: 2, More: true,
+		Kvs: []*mvccpb.KeyValue{
+			{Key: []byte("a"), Value: []byte("value"), CreateRevision: 2, ModRevision: 3, Version: 4, Lease: -5},
+			{Key: []byte("b")},
+		},
+	}})
+	require.NoError(f, err)
+	f.Add(seed)
+	f.Add(seed[:len(seed)-7])
+	f.Add([]byte{})
+	f.Fuzz(func(t *testing.T, message []byte) {
+		actual, err := wire.DecodeStreamedKeys(message)
+		var expected etcdserverpb.RangeStreamResponse
+		if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(message, &expected) != nil {
+			return
+		}
+		// The decoder is defined for the canonical encoding, which every server sends.
+		if canonical, _ := proto.Marshal(&expected); bytes.Equal(canonical, message) {
+			require.NoError(t, err)
+			require.True(t, slices.EqualFunc(expected.GetRangeResponse().GetKvs(), actual,
+				func(left, right *mvccpb.KeyValue) bool { return proto.Equal(left, right) }))
+		}
+	})
 }

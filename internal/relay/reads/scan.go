@@ -23,7 +23,7 @@ import (
 type Scanner struct{ *upstream.FailoverClient }
 
 // ScanRange calls RangeStream, passes the keys of each chunk to visit, and returns the other fields of the response. If
-// the server fails, it continues on another at the same revision.
+// the server fails, it continues on another at the same revision. The keys and values of a chunk share one allocation.
 func (s Scanner) ScanRange(
 	ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error,
 ) (*pb.RangeResponse, error) {
