@@ -18,9 +18,10 @@ import (
 const (
 	// reservedBytes is the free space that a transfer leaves for the Raft log, unless the transfer is smaller than that.
 	reservedBytes = 256 << 20
-	// writeBackBytes is the most that a transfer queues on the device, and so bounds the delay that it adds to each
-	// request of a Raft log on the same disk. See journal/snapshot-transfer.md.
-	writeBackBytes = 384 << 10
+	// A transfer queues at most maxWriteBackCount requests of writeBackBytes on the device, which bounds the delay that it
+	// adds to each request of a Raft log on the same disk. See journal/snapshot-transfer.md.
+	writeBackBytes    = 384 << 10
+	maxWriteBackCount = 2
 )
 
 // SpaceError reports that the missing files do not fit the disk. Every reusable live file is then linked into the
@@ -58,8 +59,8 @@ func (p *part) formatName() string { return fmt.Sprintf("%s.%d", p.id, p.syncedB
 type fetcher struct {
 	FetchRequest
 	parts []*part
-	// writeBackMutex lets only one worker at a time write to the device.
-	writeBackMutex sync.Mutex
+	// writeBacks is a semaphore of capacity maxWriteBackCount.
+	writeBacks chan struct{}
 }
 
 // Fetch obtains a snapshot, prepares it for Activate and returns its metadata.
@@ -71,6 +72,7 @@ func Fetch(ctx context.Context, request FetchRequest) (metadata []byte, err erro
 	defer session.Close()
 	manifest := session.GetManifest()
 	f := fetcher{FetchRequest: request, parts: listParts(manifest.Files)}
+	f.writeBacks = make(chan struct{}, maxWriteBackCount)
 	if err := f.fetchParts(ctx, session); err != nil {
 		return nil, fmt.Errorf("fetch snapshot into %s: %w", request.StagingDirectory, err)
 	}
@@ -258,9 +260,9 @@ func (f *fetcher) writeChunk(file vfs.File, chunk []byte, offset int64) error {
 		if _, err := file.WriteAt(block, offset); err != nil {
 			return err
 		}
-		f.writeBackMutex.Lock()
+		f.writeBacks <- struct{}{}
 		err := file.WriteBack()
-		f.writeBackMutex.Unlock()
+		<-f.writeBacks
 		if err != nil {
 			return err
 		}
