@@ -28,17 +28,23 @@ type quotaCharge struct {
 	refusals map[*plan.Step]string
 }
 
-// computeQuotaCharges evaluates the quotas for the writes of steps. status.used is not trusted, because it lags behind
-// deletions. A quota that the plan creates or deletes refuses nothing: the API server would not apply it in some order
-// of the writes.
-func (e *evaluation) computeQuotaCharges(ctx context.Context, steps []*plan.Step) (charges []*quotaCharge) {
-	// scanScopes holds, for each --etcd-prefix, the Ref of the quotas in the only written namespace, or in all
-	// namespaces.
-	byKey, writesByNamespace, scanScopes := plan.IndexSteps(steps), map[kube.Ref][]*plan.Step{}, map[string]kube.Ref{}
+// liveQuota is a ResourceQuota with the Ref of all quotas in its namespace.
+type liveQuota struct {
+	*kube.Entry
+	scope kube.Ref
+}
+
+// getQuotaScope returns the Ref of the quotas in the namespace of step, and whether they apply to it.
+func getQuotaScope(step *plan.Step) (scope kube.Ref, isCharged bool) {
+	return kube.Ref{Prefix: step.Ref.Prefix, Path: kube.PathQuotas, Namespace: step.Ref.Namespace},
+		step.Action.IsWrite() && step.WrittenRevision == 0 && step.Ref.Namespace != "" && step.Adopters == nil
+}
+
+// readQuotas returns, for each --etcd-prefix, the quotas in the only namespace that steps write, or in all namespaces.
+func (e *evaluation) readQuotas(ctx context.Context, steps []*plan.Step) (quotas []liveQuota) {
+	scanScopes := map[string]kube.Ref{}
 	for _, step := range steps {
-		if step.Action.IsWrite() && step.WrittenRevision == 0 && step.Ref.Namespace != "" && step.Adopters == nil {
-			scope := kube.Ref{Prefix: step.Ref.Prefix, Path: kube.PathQuotas, Namespace: step.Ref.Namespace}
-			writesByNamespace[scope] = append(writesByNamespace[scope], step)
+		if scope, isCharged := getQuotaScope(step); isCharged {
 			if earlier, isSet := scanScopes[scope.Prefix]; isSet && earlier != scope {
 				scope.Namespace = ""
 			}
@@ -46,23 +52,40 @@ func (e *evaluation) computeQuotaCharges(ctx context.Context, steps []*plan.Step
 		}
 	}
 	for _, scope := range scanScopes {
-		var quotas []*kube.Entry
-		e.ScanLive(ctx, scope.GetKey(),
-			func(keyValue *mvccpb.KeyValue) { quotas = append(quotas, e.store.NewEntry(ctx, keyValue)) })
-		for _, quota := range quotas {
-			limits, planned := quota, byKey[string(quota.Key)]
-			if planned != nil && planned.Action == kube.ActionUpdate && planned.WrittenRevision == 0 {
-				limits = planned.Source
-			} else if planned != nil && (planned.Action == kube.ActionCreate && planned.WrittenRevision == 0 || planned.Action == kube.ActionDelete) {
-				continue
-			}
-			scope.Namespace = kube.ParseKey(scope.Prefix, string(quota.Key)).Namespace
-			charge := e.computeQuotaCharge(ctx, quota, limits, writesByNamespace[scope])
-			if planned != nil && planned.Action == kube.ActionCreate {
-				clear(charge.refusals)
-			}
-			charges = append(charges, charge)
+		e.ScanLive(ctx, scope.GetKey(), func(keyValue *mvccpb.KeyValue) {
+			quota := liveQuota{e.store.NewEntry(ctx, keyValue), scope}
+			quota.scope.Namespace = kube.ParseKey(scope.Prefix, string(keyValue.Key)).Namespace
+			quotas = append(quotas, quota)
+		})
+	}
+	return quotas
+}
+
+// computeQuotaCharges evaluates quotas for the writes of steps. status.used is not trusted, because it lags behind
+// deletions. A quota that the plan creates or deletes refuses nothing: the API server would not apply it in some order
+// of the writes.
+func (e *evaluation) computeQuotaCharges(
+	ctx context.Context, quotas []liveQuota, steps []*plan.Step,
+) (charges []*quotaCharge) {
+	byKey, writesByNamespace := plan.IndexSteps(steps), map[kube.Ref][]*plan.Step{}
+	for _, step := range steps {
+		if scope, isCharged := getQuotaScope(step); isCharged {
+			writesByNamespace[scope] = append(writesByNamespace[scope], step)
 		}
+	}
+	for _, quota := range quotas {
+		limits, planned := quota.Entry, byKey[string(quota.Key)]
+		if planned != nil && planned.Action == kube.ActionUpdate && planned.WrittenRevision == 0 {
+			limits = planned.Source
+		} else if planned != nil &&
+			(planned.Action == kube.ActionCreate && planned.WrittenRevision == 0 || planned.Action == kube.ActionDelete) {
+			continue
+		}
+		charge := e.computeQuotaCharge(ctx, quota.Entry, limits, writesByNamespace[quota.scope])
+		if planned != nil && planned.Action == kube.ActionCreate {
+			clear(charge.refusals)
+		}
+		charges = append(charges, charge)
 	}
 	return charges
 }
@@ -127,7 +150,7 @@ func (e *evaluation) getWrittenVersion(ctx context.Context, step *plan.Step) *ku
 // evaluates the other steps without these.
 func (p *Plan) refuseStepsAboveQuota(ctx context.Context, steps []*plan.Step) error {
 	e, isRefused := p.newEvaluation(), false
-	for _, charge := range e.computeQuotaCharges(ctx, steps) {
+	for _, charge := range e.computeQuotaCharges(ctx, e.readQuotas(ctx, steps), steps) {
 		for step, reason := range charge.refusals {
 			step.SetAction(kube.ActionConflict, "%s", reason)
 			step.IsFinal, isRefused = true, true
@@ -142,6 +165,13 @@ func (p *Plan) refuseStepsAboveQuota(ctx context.Context, steps []*plan.Step) er
 // reserveQuotas checks the quotas again before the write of current, the evaluated steps of a batch. It adds the
 // new usage to their status, against which the API server admits later requests.
 func (p *Plan) reserveQuotas(ctx context.Context, current []*plan.Step) error {
+	e := p.newEvaluation()
+	e.Reservations = p.reservations
+	quotas := e.readQuotas(ctx, current)
+	if len(quotas) == 0 {
+		// The rest takes time in proportion to the whole plan, for each of its batches.
+		return e.Err
+	}
 	byKey := plan.IndexSteps(current)
 	steps, namespaces := slices.Clone(current), map[string]bool{}
 	for _, step := range current {
@@ -152,9 +182,7 @@ func (p *Plan) reserveQuotas(ctx context.Context, current []*plan.Step) error {
 			steps = append(steps, step)
 		}
 	}
-	e := p.newEvaluation()
-	e.Reservations = p.reservations
-	for _, charge := range e.computeQuotaCharges(ctx, steps) {
+	for _, charge := range e.computeQuotaCharges(ctx, quotas, steps) {
 		for _, step := range current {
 			if reason := charge.refusals[step]; reason != "" {
 				step.SetAction(kube.ActionConflict, "%s", reason)
