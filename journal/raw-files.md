@@ -48,9 +48,26 @@ We expected the cost-benefit rule of log-structured file systems, which prefers 
 
 ## The two misses
 
-Both are near the limit of any design that copies. If objects are updated at random and 1.26 times the raw size is allowed, the expired files of the last row are 72% live, and the best
+Both are near the limit of any design that copies files in the order of their addresses. If objects are updated at random and 1.26 times the raw size is allowed, the expired files of the last row are 72% live, and the best
 of them about half, so each byte is written twice. An erasure must copy every file with a dead record, which adds the live size once per hour: 0.31 in the fourth row. So 1.5
 needs an hour's writes of about five times the live size, or cold objects that never change.
+
+## Further designs
+
+The columns are the two misses, and the first of them without an erasure. A model of 40,000 equal records has the same mix of writes and the same
+18% of dead bytes. It is within 0.06 of the engine, so it estimates the designs that need a new format.
+
+| Design | Measured in | Window 3.2, erasure | Window 3.2 | Window 0.7 |
+|---|---|--:|--:|--:|
+| Today's | Engine | 1.72 | 1.52 | 2.10 |
+| 21% of dead bytes. The disk then peaks at 1.31 times the raw size, above its target | Engine | 1.64 | 1.43 | 1.98 |
+| Today's | Model | 1.66 | 1.47 | 2.15 |
+| Prefer files whose live records die late, which the window shows | Model | 1.65 | 1.46 | 2.07 |
+| A second log for keys that were written recently, and for leased ones | Model | 1.51 | 1.35 | 2.04 |
+| Sort survivors into eight files a window by their time of death | Model | 1.36 | 1.32 | 1.73 |
+
+An erasure that spares recently rewritten files can reach the second column at best. Only the last design meets the target with a window of 3.2, and none does with
+0.7. It needs packed files with overlapping address ranges, and a scan of the window's predecessor addresses. It was not built.
 
 ## Costs
 

@@ -143,6 +143,20 @@ The implementation, `36aa8b5`, in alternating returns. The late member missed 72
 This late member fetches for only 0.7 s, so its other phases decide the total. With storm-encrypted and the new version, in one run, a member
 960,000 writes behind served after 7.3 s and an empty one after 11.8 s, with write p99s of 12.2 and 7.6 ms. The p99 between the two returns was 6.0 ms.
 
+### Two requests in flight
+
+With 10 million objects (9.6 GB), an empty member served after 18.4, 22.2 and 21.0 s: a third to a half of the rate of `dd`. Neither process used a whole core,
+because the device was idle between two write-backs. Four seconds of each variant, alternating, on a host with a load average of 50, beside a loop of 4 KiB syncs:
+
+| Write-backs in flight | MB/s | Median sync, ms | Its p99, ms |
+|---|---|---|---|
+| One of 384 KiB | 518, 591, 527 | 0.43, 0.43, 0.52 | 5.0, 3.2, 3.0 |
+| One of 1 MiB | 662, 783, 883 | 0.60, 0.49, 0.51 | 6.5, 3.9, 2.8 |
+| **Two of 384 KiB** | 814, 932, 827 | 0.58, 0.50, 0.58 | 4.6, 3.3, 4.2 |
+| Four of 1 MiB | 672, 890, 900 | 0.64, 0.38, 0.62 | 6.4, 2.2, 4.1 |
+
+`dd` wrote 1.8 to 2.0 GB/s in the same minute. The last two rows are near the source's limit of 1 GiB/s, which is 86% of a link of 10 Gbit/s.
+
 ### Loading the index
 
 While eight workers merge the index, the other members' writes take up to about 20 ms, with no extra disk traffic. About 140 of them exceed 7 ms.
