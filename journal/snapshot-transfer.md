@@ -155,7 +155,7 @@ because the device was idle between two write-backs. Four seconds of each varian
 | **Two of 384 KiB** | 814, 932, 827 | 0.58, 0.50, 0.58 | 4.6, 3.3, 4.2 |
 | Four of 1 MiB | 672, 890, 900 | 0.64, 0.38, 0.62 | 6.4, 2.2, 4.1 |
 
-`dd` wrote 1.8 to 2.0 GB/s in the same minute. The last two rows are near the source's limit of 1 GiB/s, which is 86% of a link of 10 Gbit/s.
+`dd` wrote 1.8 to 2.0 GB/s in the same minute. Deeper queues gained nothing there, and the next limit was not found.
 
 ### Loading the index
 
