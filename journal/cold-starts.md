@@ -56,6 +56,28 @@ A dictionary of 64 or 28 KB, whose tables fit a smaller cache, was no faster, an
 On the idle host, three alternating runs: 25.3, 21.0 and 20.1 s before, and 11.6, 9.6 and 9.7 s after. On 8 processors they take 9.5, 8.1 and 8.2 s. The target of 8 s is missed.
 Encoding is still 60% of the CPU time, which on 4 processors is a floor of 8 s.
 
+### Tags in the dictionary's tables
+
+Most lookups are for strings that the dictionary lacks. Each read a table and then the dictionary, a second and dependent cache miss. An entry now has further bits of the
+hash above its position. The output has the same size, and members gain too.
+
+| Encoder, on a busy host | Generated values: µs, bytes | Last versions of the trace: µs, bytes |
+|---|---|---|
+| Before | 7.8, 583 | 6.1, 956 |
+| **Tags** | 4.9, 583 | 5.7, 956 |
+| Tags, without the search for a continuation, and half of the long table | 4.7, 632 | 4.9, 970 |
+| That, without matches in the value itself | 4.5, 633 | 4.7, 1,241 |
+| Tags, and every fourth position | 4.1, 592 | 5.3, 1,076 |
+
+| Warm-up on a quiet 32-core host, alternating | Seconds | CPU time, s |
+|---|---|---|
+| Before | 12.0, 9.4, 10.4 | 39.1, 31.6, 36.0 |
+| **Tags** | 9.5, 9.1, 9.2 | 31.6, 30.3, 30.1 |
+| Tags, and every third position | 9.3, 9.7, 8.9 | 30.2, 31.4, 28.5 |
+
+A chunk's values now also alias its message, instead of being copied one by one. With both changes, the CPU time on a busy host fell from 52, 52 and 56 s to 46, 43 and 45.
+The proxy uses 82% of its four processors, so `8cacb35c` queued 8 MiB of batches for the workers. That showed no gain on the busy host (18.7, 23.3 and 18.1 s against 17.9, 19.2 and 20.9), and was removed.
+
 ### Sending stored payloads
 
 The plan had been that the member sends its records' payloads with their dictionaries. A throwaway build that stored an equal number of bytes without encoding

@@ -23,6 +23,32 @@ T25 to T38 were measured on the commits that changed them, mostly on a busy host
 [proposal-intake](proposal-intake.md), [consistent-lists](consistent-lists.md), [cold-starts](cold-starts.md), [raw-files](raw-files.md),
 [history-reads](history-reads.md), [lease-checkpoints](lease-checkpoints.md), [slow-members](slow-members.md) and [archive](archive.md).
 
+## Storage and recovery at `c0ab4ee0`, against `c534272`
+
+The runs are from that commit's predecessors, on a shared 32-core host with a load average of 40 to 230, so the times are upper bounds. Runs with a figure for `c534272` alternated.
+
+| # | Measure | Target | `c534272` | New | Result |
+|---|---|---|---|---|---|
+| T27 | 10.3 million plain objects, one voter: restart after a kill | 5 s | | 1.9, 2.3, 2.0 s | Met, without load |
+| | Anonymous memory during the preload and a minute at 7,250/s | 2.5 GB | | 2.0 GB, one run | Met, without a full window |
+| | An empty learner fetches 9.6 GB | 70% of `dd` | | 814, 932, 827 MB/s; `dd` 1,800, 2,000, 1,800 | **Missed**: [45%](snapshot-transfer.md#two-requests-in-flight), from 29% |
+| | `undelete --in-batches` of 100,000 objects among 120,000, on 8 processors | 10 s | 18.0, 17.5, 19.1 s | 12.9, 9.6, 11.0 s | **Missed** in two runs |
+| | `restore --in-batches` of as many changed ones | 10 s | 31.2, 33.4, 31.9 s | 33.8, 28.8, 25.9 s | **Missed** |
+| T31 | `large-cluster`, a window of 11 times the live size, with erasure | 1.5 | 3.07 | 1.26 | Met |
+| | `encrypted`, a window of 12, with erasure | 1.5 | 3.84 | 1.23 | Met |
+| | A window of 3.2, with erasure; of 0.7, without | 1.5 | 4.01; 3.50 | 1.72; 2.11 | **Missed**: [designs](raw-files.md#further-designs) |
+| T33 | In the engine, after a restart, behind 29 million revisions: a namespace | 200 ms | 4,990, 4,290, 3,809 | 296, 86, 97 | **Missed** in one run, at a load average of 90 |
+| | Ten versions of a prefix | 200 ms | 4,125, 4,428, 3,198 | 259, 57, 95 | **Missed** in that run |
+| | A quiet prefix's catch-up | 200 ms | 13,473, 12,258, 11,635 | 152, 66, 104 | Met |
+| | A past first page beside 10 million tombstones | 200 ms | 5,432, 4,383, 3,546 | 97, 17, 18 | Met |
+
+- **T31** is `BenchmarkWindow` with files of 2 MiB, without the manifest, which these small runs overweight. Its three runs are equal.
+- **T33** is `BenchmarkQuietHistory` and `BenchmarkPastList`. The ten versions were not rerun behind 100 million updates.
+- **The rewinds** are `BenchmarkLargeStore` with `largeNamespaceCount` 100. Other keys than Kubernetes objects are limited to 20,000 in one restore.
+  Each batch indexed the whole plan for its quota check, a third of revctl's serial time. Before that was skipped for namespaces without a quota, the commands took 15.9, 11.3, 14.2 s
+  and 36.8, 24.7, 29.7 s. Batches of 4 MiB instead of 1 took 13.1, 9.6, 9.8 s and 30.4, 19.4, 30.0 s, which is within the noise. Both commands together use about 70 s of CPU time in revctl, so 9 s on 8 processors:
+  20 to compare, merge and describe each changed object, 14 in the collector, and 12 to read and decode. Planning takes three quarters of the time that revctl waits.
+
 ## Across machines
 
 `3ebc7b3`, with 300 client machines. The four columns of the first campaign each ran three times on the same members, with all three clusters running throughout. Rounds two and three alternated; the
