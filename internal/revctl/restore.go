@@ -334,7 +334,9 @@ func (a *app) reviewPlan(ctx context.Context, selected *target, options restoreO
 	report.IsDryRun = options.isDryRun
 	writeCount := report.countSteps(kube.Action.IsWrite)
 	conflictCount := report.countSteps(func(action kube.Action) bool { return action == kube.ActionConflict })
-	if len(report.Steps) == 0 {
+	// A plan from an archive can list an absent key as unchanged.
+	unchangedCount := report.countSteps(func(action kube.Action) bool { return action == kube.ActionUnchanged })
+	if len(report.Steps) == 0 || options.request.Undelete && selected.IsSingleKey() && unchangedCount == len(report.Steps) {
 		if err := a.checkEmptyPlan(ctx, selected, options); err != nil {
 			return false, err
 		}

@@ -358,6 +358,7 @@ func TestGapIsNeverReadOrListedAcross(t *testing.T) {
 		} {
 			f.requireRevctlError("the archive has a gap from", f.withArchive(arguments...)...)
 		}
+		f.requireRevctlError("not found", f.withArchive("undelete", "/app/b", "--yes")...)
 		require.Contains(t, f.runWithArchive("get", "/app/a", "--at", firstTime), "a1")
 		require.Contains(t, f.runWithArchive("history", "/app/b", "--until", firstTime), "create")
 		require.Contains(t, f.runWithArchive("history", "/app/b", "--since", "24h", "--until", firstTime), "create")
