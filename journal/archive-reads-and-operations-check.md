@@ -12,6 +12,6 @@ Nothing found:
 - `doctor`: a stopped member, mixed builds, `--initial-cluster`, an expiring certificate, the quota, the ConfigMap. No false alarm when idle or under light load.
 - Proxies that list themselves or each other serve nothing, and recover when a member returns. In a cycle that never had a member, the log says "catching up" and does not name the cycle.
 
-Not fixed: `doctor` accepts a data directory on tmpfs. `kubeadm restore` has no `--archive`, and its manifests lack the operator's flags. The steps of `kubeadm` were read, not run.
+Not fixed: `doctor` accepts a data directory on tmpfs. `kubeadm restore` has no `--archive`, and its manifests lack the operator's flags. The steps of `kubeadm` were read, and run only by the existing test of a three-node migration, upgrade and restore, which passed.
 
 Not tested: wrong clocks, unverifiable file systems, arm64, Amazon's S3, large archives.
