@@ -87,7 +87,18 @@ detects losses for each size class; with one sequence, every overtaken Pod would
 
 Tests of the queues show the bypass. **In an overload of the processors it gains almost nothing.** At 55,000 writes/s on tmpfs, the completed
 percentages of Lease writes and of all writes were 52/54, 88/89 and 88/88 without it, 74/74, 89/88 and 84/84 with the second attempt,
-and 82/81, 93/88 and 84/83 with the third. We have not found which limit refuses them there, and did not measure an overload of
-the disk or the link alone.
+and 82/81, 93/88 and 84/83 with the third. An overload of the disk or the link alone was not measured.
+
+Counters at each refusal later showed why. A member that lacks processors has its queue in the sockets, and its readers take turns, so
+the pending writes are often all small, or none. `large-cluster` at 16,000 writes/s on one member with one processor, on a busy host:
+
+| Change, each added to the last | Completed Leases, % | Other writes, % |
+|---|---|---|
+| None | 35, 31 | 54, 56 |
+| Small writes beyond the bypass wait first and are refused last (at 25,000/s, against 31 and 53) | 32 | 56 |
+| The headers' exemption also follows the last 4,096 writes | 70, 69 | 73, 73 |
+| **So does the queue** | 99, 100 | 83, 81 |
+
+The Leases' p99 is still 2.4 to 3.5 s, because their connections get no larger share of the readers' time.
 
 The first such comparison was void: when all Leases were busy, the generator drew another kind, so a slow server got more Pods.

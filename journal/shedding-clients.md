@@ -42,6 +42,23 @@ chosen code without its call of `announceDrain`, and with that call in place of 
 - Writes behind the window of a member with a narrow link failed with `too many requests` after 5 s, 600 in each run. They
   now get the error that clientv3 retries.
 
+## A trial on a starved member
+
+With six pings, two followers that ran 10% of the time kept their clients for over 5 s: at 16,000 writes/s the write p99
+stayed above 3 s in three runs of three. Such a member cannot keep up with the log, so apply never blocks, and a reader or
+a timer waits for several of the member's turns. A trace showed 0.2 to 2 s for each round trip.
+
+| Design | Seconds from the verdict to the last drain, on a busy host |
+|---|---|
+| Eight samples with six pings each | 4.8, 4.4, 5.2, 3.6; mostly after the fault had ended |
+| Also a cohort of 64 requests: two pings, then 64 new requests | 3.8, 4.3, 3.9 |
+| **Also a pause of apply** | 2.8, 2.1 with its first version; 2.9, 1.1 |
+
+That host's healthy p99 was 70 to 620 ms, and runs in which it was higher, or in which only one member drained, are
+left out. The cohort halved the time to the first drain, but not to the last. A first version paused for 1.5 s
+regardless of clients, which would have stalled an API server whose only endpoint that member is. The pause now ends
+300 ms after the last refusal. With client and member paused together, 0 of 40 busy single-endpoint clients were locked out.
+
 ## Limits
 
 A connection that replaces a drained one is recognized only by its host, and by arriving within a second. If more arrive than

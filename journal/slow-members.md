@@ -55,7 +55,7 @@ replaced without an injected fault. Two cores were not tried.
 | 5 Mbit/s | 1,049, 6,029; 5,743 and 5,570 errors | 16.4, 10.5; **479 and 1,760 errors** | 22, 32, 5,112 | 11.8, 9.2, 9.7 |
 | 1% of the writes stall | 5,741, 5,767 | 10.5, 8.7 | 13, 10, 11 | 13.8, 10.8, 10.0 |
 
-Reads and deliveries follow the writes, except after the leader's 5 Mbit/s: a delivery p99 of 229 and 754 ms, and a read p99
+These are the first design's figures. Reads and deliveries follow the writes, except after the leader's 5 Mbit/s: a delivery p99 of 229 and 754 ms, and a read p99
 of 4,129 ms in one run. That fault is a **miss**. In a traced run the takeover took 0.8 s, by which time every member
 refused writes, and the former leader needed another 0.8 s to prove slow as a follower. Marking it at once took 0.1 s, but
 made it shed when all links were equally narrow. The followers' low figures for the first 2 s of the last two faults are no
@@ -67,6 +67,37 @@ replaced no leader at 50%, and had up to 17,002 errors and four terms after the 
 `slow-cluster` ran once, on a host that was itself overloaded (healthy p99 2.9 s): four equal faults caused no shedding, and
 one takeover, at 5 Mbit/s. Five minutes at twice the capacity were not run. `revbench faults --faults
 slow-cpu,slow-link,slow-and-kill,wipe` passed every check with 16 faults and 43,797 operations.
+
+## Calls that a slow member has accepted
+
+The miss above had three causes, and a fourth showed on real machines with 5 to 40% steal time.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The former leader took 1.4 to 1.9 s to prove slow, at the first such fault of three runs | Its probes waited behind the log | Probes carry the commit index. The followers' probes do not wait, so the lag behind a majority shows at once. The verdict takes 0.5 to 1 s |
+| Until then it sent writes, which it could answer only after the backlog | A write sent after *t* waits 16 *t* on a link that is 16 times too narrow | It sends none from 50 ms of lag, or from its deposition, until it is judged. Unsent writes and waiting reads then get the error that clientv3 retries |
+| The backlog of the takeover counted as an overload | 15,000 to 19,000 refusals in the first 2 s, and 1,500 to 4,400 later | A member that supports a takeover discards the evidence of growth |
+| Members that were 2 to 3 s behind counted as healthy, and 2% of the writes were refused | Probably flow control, which withholds entries and not probes | The same lag. Not rerun on those machines |
+
+The changes were timed together. With one narrow follower at 6,000 writes/s, the write p99 of the first 2 s fell from 5,084 to
+360 ms, in one run on a busy host. The [scorecard](scorecard.md#slow-and-distant-members) has the final figures.
+
+| Wrong first | What happened | Now |
+|---|---|---|
+| The next evaluation pauses a deposed leader | It came 100 ms later, after a full window had been sent | The change of term does |
+| A deposed leader knows of its accusation | At 5 Mbit/s the accusations wait on the same links | Its own round trips count too |
+| The wait for one sampled index measures the lag | Rejected on paper: each time that index arrives, all held writes are sent | A queue of samples |
+| Every read barrier can be refused | During a migration one follows a write, which the client would repeat | A read marks its barrier |
+
+## Elections on slow links
+
+With equal slow links, the simulation had a second election in 1 to 9% of the seeds, and once 70. The first guess, that
+the new leader missed its quorum, changed nothing. Members that had just voted supported the next campaign, before the
+winner's first append had arrived. They now refuse for the majority's round trip, and at least 75 ms, and no campaign is
+repeated sooner than that round trip. 1 of 102 seeds with narrow links, and none of 102 with stalls, still has a second election.
+
+Under 5 minutes of equal stalls at 500 writes/s, each leader was healthy for some seconds, which allowed three takeovers.
+A backoff of 30 s was rejected, because a leader that then became slow would stay. Each new accusation now doubles it.
 
 ## Distance
 

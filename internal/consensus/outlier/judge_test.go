@@ -224,3 +224,14 @@ func TestApplyPausesOnlyWhileStarvedMemberRefusesCalls(t *testing.T) {
 	requirePauseAfter(slotDuration, true)
 	requirePauseAfter(maxApplyPause, false)
 }
+
+func TestIntermittentDelayOfAnyLeaderCausesOneTakeover(t *testing.T) {
+	c := newTestCluster(t)
+	for _, healthySeconds := range []int{3, 6, 10, 20, 20} {
+		c.leaderDelay = 200 * time.Millisecond
+		c.runFor(t, 3*time.Second)
+		c.leaderDelay = 0
+		c.runFor(t, time.Duration(healthySeconds)*time.Second)
+	}
+	require.Equal(t, 1, c.takeoverCount)
+}

@@ -37,6 +37,8 @@ type takeoverState struct {
 	changeTime, backoff time.Duration
 	// unhealthyTime is the last evaluation at which the leader was missing, or not clearly healthy.
 	unhealthyTime time.Duration
+	// slowTime is the last evaluation at which this member found the leader slow, or was accused.
+	slowTime time.Duration
 	// accusationEndTime follows the last evaluation at which a majority found this member a slow leader.
 	accusationEndTime time.Duration
 }
@@ -94,6 +96,13 @@ func (j *Judge) evaluateLeader() (mustCampaign bool) {
 		state.unhealthyTime = j.now
 	}
 	j.updateConfirmation()
+	if report.FindsLeaderSlow || j.isAccused(j.config.MemberID) {
+		// Under an intermittent delay that all members have, each leader is healthy for a while.
+		if state.formerLeaderID != 0 && j.now-state.slowTime >= confirmationDelay/2 {
+			state.backoff = min(2*state.backoff, maxTakeoverBackoff)
+		}
+		state.slowTime = j.now
+	}
 	report.SupportsTakeover = report.FindsLeaderSlow && state.formerLeaderID == 0
 	report.IsCandidate = report.SupportsTakeover && j.getLeaderSlowness(report) > 100
 	if report.SupportsTakeover {
