@@ -50,13 +50,14 @@ eight (2042857: a former owner's child was still terminating). The remaining six
 
 A further 10,000 incidents with races ended in a panic of the model. After its fix, they had 2 violations without a twin, which
 are not analyzed (9024385, 9026083). The open sequential and racing plans of the first two rows below were the same before these fixes.
-The goal is still not met: each run of 100,000 racing histories finds 2 to 9 new ones. `TestOpenViolations` keeps most of the first three rows.
+The goal is still not met: each run of 100,000 racing histories finds 2 to 9 new ones. Eleven of the histories that these runs left open
+[have been fixed since](bugs/rewind-plans-under-races.md). `TestOpenViolations` keeps the first three rows.
 
 | Open | Scenario and seed |
 |---|---|
-| A replacement, or the data of another cascade, is recreated. A child with a second owner, or a selected Deployment, is omitted | sequential 9091719, 9021166, 9190010, 9179469 |
-| A dependent is recreated without its absent owners. A Job's failure is not counted after `--repeat-work`. A claim loses a reference that its controller adds again. An original displaces a replacement that had got another owner. A repetition prunes a ReplicaSet that awaits its adoption | racing 5074408, 9090662; 9095292; 8025332; 8027372; 5057561 |
-| An overwrite has a needless `name` choice, or recreates a dependent without its owner. A finalizer's choice is a conflict. A kept StatefulSet has no `replica-claim` choice | incident 9001944, 9028990; 9019241; 9013196; concurrent-incident 9019889, 9018473 |
+| A Secret that a user had recreated without its owner, and that a stale operator adopted again, is recreated without that owner. Its first version has no reference, and requiring the later owner would omit data | racing 5074408 |
+| With `--overwrite-recreated`, a `name` choice between a selected live object and a deleted child has no revision. Offering both revisions was tried and reverted: the oracle requires the child, and then still requires the live object's content under the same key, so it accepts no answer | incident 9001944, 9028990; concurrent-incident 9019889 |
+| The oracle's: it requires a replacement instead of the original, because a reference that was dropped and added again no longer counts as a root of the replacement's cascade | racing 8027372 |
 | Probably the oracle's: an ancestor is adopted by a stale operator, or a claim is scaled down, after the plan. A Job had completed with a waived result | racing 5013595, 6087734, 8022048; 6042137 |
 
 The violations in histories without races fell from 78 of 300 to 253 of 6,000 by corrections of the oracle alone. Fixes on

@@ -135,6 +135,35 @@ func TestCancellationLeavesPodsAndNamesStalledController(t *testing.T) {
 	requireDecision(t, planned, kube.ActionUpdate, "awaits the Pods that were refused to replicaset/web")
 }
 
+func TestCancellationAsksAboutDirectlyDeletedReplicaClaim(t *testing.T) {
+	const claimKey = replicaClaimPrefix + "0"
+	for name, isRemoved := range map[string]bool{"Removed": true, "Terminating": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.putReplicaVolume(nil)
+			f.putScaledStatefulSet(1)
+			f.putReplicaClaim(0, "disk")
+			f.putTerminating(claimKey, readObject[*corev1.PersistentVolumeClaim](f, claimKey))
+			if isRemoved {
+				f.deletePrefix(claimKey)
+			}
+			f.putTerminating(statefulSetKey, readObject[*appsv1.StatefulSet](f, statefulSetKey))
+			keys, request := client.SelectKey(statefulSetKey), cancelDeletion
+			choice := requireChoice(t, f.makePlan(keys, request), claimKey, "replica-claim")
+
+			request.Filter.ExcludedKeys = []string{claimKey}
+			require.Equal(t, []string{"update statefulset/db"}, listDecisions(f.makePlan(keys, request)))
+
+			request.Filter.ExcludedKeys, request.Includes = nil, map[string]int64{claimKey: choice.Revisions[0]}
+			require.NoError(t, f.applyPlan(f.makePlan(keys, request)))
+			claim := readObject[*corev1.PersistentVolumeClaim](f, claimKey)
+			require.Equal(t, "disk", claim.Spec.VolumeName)
+			require.Nil(t, claim.DeletionTimestamp)
+			require.Nil(t, readObject[*appsv1.StatefulSet](f, statefulSetKey).DeletionTimestamp)
+		})
+	}
+}
+
 func TestRestoreOfRevisionInsideCanceledDeletionPrunesNothing(t *testing.T) {
 	f := startFixture(t)
 	f.putStuckContent()

@@ -25,6 +25,17 @@
 | 7068295 | A Pod's work was repeated without a choice | It counted as replaced by a Pod that succeeded only after the Job's deletion | Only an earlier success replaces it |
 | `incident` 267 | `--overwrite-recreated` omitted a child that was still terminating, with exit code 0 | An overwritten owner was no longer checked for unfinished deletions | It is a conflict, as for a recreated owner |
 | `incident` 4224 | An overwritten StatefulSet gave its added replicas empty claims | Adapters ignored objects whose name was taken | It gets their claims, like a restored one |
+| `concurrent-incident` 9018473 | A StatefulSet that `--cancel-deletion` kept got an empty claim without a choice | Adapters ignored cancellations | It gets its claims like a recreated one. A claim that is still terminating is a choice too |
+| 9091719 | A replacement returned instead of the ConfigMap that a finalizer had deleted | The finalizer was a former owner's. Following former owners did not help, since the scan had not read that one | No finalizer is searched for: data that had the name at the base revision, and was deleted during the cascade, is always a choice |
+| 9190010 | A Secret was omitted | An operator had adopted it again after the orphaning, but before its owner's removal | A reference counts if it was written after the orphan finalizer had gone |
+| 9179469 | A selected Deployment was left to a controller that it had outlived | Rule 4 read the version that rule 3 had chosen | For an object that `undelete` selects, it reads the last intact version |
+| 9021166 | An old Job and its Secret returned with their CronJob | The newest run was the last recreated Job | Runs are ordered by their first creation |
+| 9090662 | A dependent was recreated without its owner | An owner that it had lost before the written version counted as a later one | A later version must have the reference |
+| 9095292 | A Job lost a real failure with `--repeat-work` | A live Pod was left to the controller, which had already removed its tracking finalizer | Only an uncounted Pod is left to it |
+| 8025332 | A claim lost its reference to its StatefulSet | The controller's exchange of one reference for another looked like the garbage collector's removal | That removal keeps another of the previous references |
+| 5057561 | A repetition pruned a ReplicaSet | A held rollout removed the reference of a newer, live ReplicaSet | With `--prune`, a newer one is no rollout record, whether deleted or live |
+| `incident` 9019241 | A custom resource was recreated without the owner that `--prune` omits | Rule 4's exception for data applied to every kind | It applies to data |
+| `incident` 9013196 | A conflict about data that was unrelated to the request | A `finalized-data` choice was dropped if its inclusion had a conflict | The choice stays, and names that conflict |
 
 ## Histories that the store cannot tell apart
 

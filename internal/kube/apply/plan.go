@@ -181,7 +181,7 @@ func (p *Plan) setSteps(steps []*plan.Step) {
 	})
 	var readRevisions []int64
 	for _, step := range p.Steps {
-		if step.OpenChoice(); step.Action.IsWrite() {
+		if step.OpenChoice(&p.request); step.Action.IsWrite() {
 			readRevisions = append(readRevisions, step.ReadRevision)
 		} else {
 			step.Fields = nil

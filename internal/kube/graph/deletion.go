@@ -51,20 +51,29 @@ func (g *Graph) listOwners(object *Incarnation) (links []Link) {
 		}
 	}
 	for index, next := range object.Versions[1:] {
-		// The garbage collector drops a reference only if another owner remains.
-		if next.ModRevision > endRevision || len(next.ListOwners()) == 0 {
+		previous := object.Versions[index]
+		if next.ModRevision > endRevision || !mayRetainOwner(previous, next) {
 			continue
 		}
-		for _, reference := range object.Versions[index].ListOwners() {
+		for _, reference := range previous.ListOwners() {
 			owner := g.FindOwner(reference, next.ModRevision)
 			// A controller with a stale cache can add the reference again after the orphaning has finished.
 			if owner != nil && !owner.IsOwnerOf(next) && owner.IsDeletedAt(next.ModRevision) &&
-				(!owner.OrphansDependents() || owner.IsRemovedAt(object.Versions[index].ModRevision)) {
+				(!owner.OrphansDependents() || owner.isCollectedAt(previous.ModRevision)) {
 				links = append(links, Link{owner, FormerOwner})
 			}
 		}
 	}
 	return links
+}
+
+// mayRetainOwner reports whether a write after previous, up to next, can have kept an owner reference. The garbage
+// collector drops a reference only if another one remains, and adds none.
+func mayRetainOwner(previous, next *kube.Entry) bool {
+	return slices.ContainsFunc(next.ListOwners(), func(reference metav1.OwnerReference) bool {
+		return next.Version != previous.Version+1 || slices.ContainsFunc(previous.ListOwners(),
+			func(earlier metav1.OwnerReference) bool { return getReferenceID(earlier) == getReferenceID(reference) })
+	})
 }
 
 // isCollectedAt reports whether the garbage collector deleted the object's dependents at revision.

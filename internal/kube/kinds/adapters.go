@@ -23,7 +23,7 @@ func NewAdapters() plan.Adapters {
 		kube.PathControllerRevisions: {ListImplicitParents: listFormerController, Classify: classifyRolloutRecord},
 		kube.PathStatefulSets: {
 			ListRelatedPrefixes: listAddedClaimPrefixes, IsUsedWithoutReference: true,
-			Expand: addReplicaClaims, ExpandsOverwrites: true, Complete: completeStatefulSet,
+			Expand: addReplicaClaims, ExpandsLiveKeys: true, Complete: completeStatefulSet,
 		},
 		kube.PathClaims: {
 			ListImplicitParents:    listClaimConsumers,

@@ -111,7 +111,9 @@ func addExpiredRun(p *plan.Planner, cronJob *plan.Step) {
 	}
 	var newest *graph.Incarnation
 	for _, child := range cronJob.Deleted.Children {
-		if child.Ref.Path == kube.PathJobs && (newest == nil || child.CreateRevision > newest.CreateRevision) {
+		// A restore recreates Jobs in another order than that of their runs.
+		if child.Ref.Path == kube.PathJobs &&
+			(newest == nil || child.GetFirst().CreateRevision > newest.GetFirst().CreateRevision) {
 			newest = child.Incarnation
 		}
 	}

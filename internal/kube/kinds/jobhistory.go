@@ -124,7 +124,8 @@ func (h *jobHistory) countResults(repeatsWork bool, revision int64) *batchv1.Job
 		copyJobFailures(&job.Status, earlier.Status.DeepCopy())
 	}
 	for _, pod := range h.listOwnFailures(revision) {
-		if pod.DeletionRevision != 0 { // The controller counts a live Pod itself.
+		// The controller counts a live Pod itself, unless it had done so already.
+		if pod.DeletionRevision != 0 || !pod.isUncounted {
 			job.Status.Failed++
 		}
 	}

@@ -145,6 +145,7 @@ func holdRollout(p *plan.Planner, workload *plan.Step) {
 	for _, object := range p.Graph.ListLiveDependents(workload.Deleted) {
 		switch step := p.GetStep(object.Key); {
 		case object.Ref.Path != path || p.Request.Filter.MatchesExclusion(object.Key) || p.IsCanceled(object):
+		case p.Request.Prune && p.IsNewer(object): // As in classifyRolloutRecord.
 		case object.DeletionRevision != 0 && !p.Request.OmitsDependents():
 			records = append(records, p.RefusePendingDeletion(workload, object))
 		case step != nil && step.Adopters != nil:

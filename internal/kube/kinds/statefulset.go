@@ -59,8 +59,11 @@ func listClaimConsumers(g *graph.Graph, claim *graph.Incarnation) (links []graph
 // empty one.
 func addReplicaClaims(p *plan.Planner, set *plan.Step) {
 	live := p.Graph.FindLive(set.Key).GetLastVersion()
-	if p.Request.ObjectOnly || !set.IsAbsent() && (!set.ReplacesLive || live == nil) {
+	if p.Request.ObjectOnly || !set.IsReversed() && (!set.ReplacesLive || live == nil) {
 		return
+	}
+	if set.CancelsDeletion {
+		live = nil // The controller creates no replica for a terminating StatefulSet, so each can be an added one.
 	}
 	for _, prefix := range listAddedClaimPrefixes(set.Ref, set.Source, live) {
 		claims := slices.CompactFunc(slices.Clone(p.Graph.ListByPrefix(prefix.GetKey())),
@@ -84,13 +87,18 @@ func addReplicaClaim(p *plan.Planner, set *plan.Step, key string) {
 		}
 		return
 	}
+	if set.CancelsDeletion && holder != nil && holder.DeletionRevision != 0 && len(p.ListCandidates(key)) == 0 {
+		step := p.AddCandidate(set, holder, holder.DeletionRevision-1)
+		step.MayLoseOwners, step.Choice = true, newReplicaClaimChoice(set, step)
+		return
+	}
 	if holder != nil {
 		set.ReplicaClaimKeys = append(set.ReplicaClaimKeys, key)
 	}
 	isSelected := false
 	for _, step := range p.ListCandidates(key) {
 		// The selected claims of a deleted StatefulSet are recreated, so that their volumes can be restored afterwards.
-		step.RequiresVolume, isSelected = step.RequiresVolume || !set.IsAbsent(), true
+		step.RequiresVolume, isSelected = step.RequiresVolume || !set.IsReversed(), true
 		if step.MayLoseOwners = true; holder != nil && step.IsFinal && !step.ReplacesLive {
 			step.Omit(replacedReason)
 		}
@@ -117,13 +125,17 @@ func addReplicaClaim(p *plan.Planner, set *plan.Step, key string) {
 		step.Omit("deleted in revision %d without a volume, so its StatefulSet creates an empty claim",
 			claim.DeletionRevision)
 	default:
-		step.Choice = &plan.Choice{
-			Kind:      plan.ChoiceReplicaClaim,
-			Revisions: []int64{step.ReadRevision},
-			Reason: fmt.Sprintf(
-				"it was deleted in revision %d, and not with %s, whose replica otherwise gets an empty claim",
-				claim.DeletionRevision, set.Ref),
-		}
+		step.Choice = newReplicaClaimChoice(set, step)
+	}
+}
+
+func newReplicaClaimChoice(set, claim *plan.Step) *plan.Choice {
+	return &plan.Choice{
+		Kind:      plan.ChoiceReplicaClaim,
+		Revisions: []int64{claim.ReadRevision},
+		Reason: fmt.Sprintf(
+			"it was deleted in revision %d, and not with %s, whose replica otherwise gets an empty claim",
+			claim.Incarnation.DeletionRevision, set.Ref),
 	}
 }
 

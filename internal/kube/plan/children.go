@@ -131,6 +131,10 @@ func (s *Step) classify() {
 	if live := s.Incarnation.GetLast(); s.IsNamed && !live.IsRemoved() && kube.IsRebuilt(s.Ref, version) {
 		version = live.GetLastVersion()
 	}
+	// Rule 1 selects an object that had outlived its controller, whichever version rule 3 then gives it.
+	if s.Rule == RuleUndelete && s.IsAbsent() && kube.IsRebuilt(s.Ref, version) {
+		version = cmp.Or(s.Latest, version)
+	}
 	if reason := kube.FindEntryExclusion(s.Ref, version); reason != "" {
 		s.omission, s.isRebuilt = reason, kube.IsRebuilt(s.Ref, version)
 	} else if s.isOutsideRequest {
@@ -213,7 +217,10 @@ func (p *Planner) completeStep(step *Step) {
 	}
 	deleted := step.Deleted
 	for _, parent := range deleted.Parents {
-		if parent.IsOwner() && len(step.Source.ListOwners()) > 0 && !parent.IsOwnerOf(step.Source) {
+		isLater := slices.ContainsFunc(deleted.Versions, func(version *kube.Entry) bool {
+			return version.ModRevision > step.Source.ModRevision && parent.IsOwnerOf(version)
+		})
+		if parent.IsOwner() && isLater && len(step.Source.ListOwners()) > 0 && !parent.IsOwnerOf(step.Source) {
 			step.LaterOwners = append(step.LaterOwners, parent.Incarnation)
 		}
 	}
@@ -227,7 +234,9 @@ func (p *Planner) completeStep(step *Step) {
 // survivesSourceOwners reports whether the step's object is needed even if all owners in its source stay absent: it had
 // lost them, or the plan omits one on purpose.
 func (s *Step) survivesSourceOwners() bool {
-	isOmittedOnPurpose := func(owner *Step) bool { return owner.ReleasesDependents || owner.isOutsideRequest }
+	isOmittedOnPurpose := func(owner *Step) bool {
+		return owner.ReleasesDependents || owner.isOutsideRequest && s.Ref.IsData()
+	}
 	return len(s.Deleted.GetVersionAt(s.Deleted.DeletionRevision).ListOwners()) == 0 ||
 		slices.ContainsFunc(s.Owners, isOmittedOnPurpose)
 }

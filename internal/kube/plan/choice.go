@@ -186,7 +186,7 @@ func (p *Planner) addFinalizedData() {
 		for _, object := range data[start:max(start, end)] {
 			// An earlier cascade would have deleted the object without that finalizer.
 			if object.BaseRevision >= step.Deleted.BaseRevision {
-				p.addFinalizedObject(step, object, step.Deleted)
+				p.addFinalizedObject(step, object, step.Deleted.Ref.String())
 			}
 		}
 		// The finalizer of an ancestor that stays absent matters only for the object's children and predecessors.
@@ -200,15 +200,16 @@ func (p *Planner) addFinalizedData() {
 			}
 			ancestor := findFinalizingAncestor(step.Deleted, object.DeletionRevision, maxOwnerDepth)
 			if ancestor != nil {
-				p.addFinalizedObject(step, object, ancestor)
+				p.addFinalizedObject(step, object, ancestor.Ref.String())
 			}
 		}
 		p.addFinalizedOriginal(step)
 	}
 }
 
-// addFinalizedOriginal adds the data that had the step's name at its base revision, if any finalizer in the cascade of
-// the step's object can have caused its deletion. The step's object is then its replacement.
+// addFinalizedOriginal adds the data that had the step's name at its base revision, if that seems to have been deleted
+// separately during the cascade. A finalizer of any present or former ancestor can have caused that deletion, and the
+// step's object is then a replacement.
 func (p *Planner) addFinalizedOriginal(step *Step) {
 	original := p.Graph.FindAt(step.Key, step.Deleted.BaseRevision)
 	if !step.Ref.IsData() || original == nil || original.GetLast() == step.Deleted || original.UID == "" ||
@@ -216,19 +217,10 @@ func (p *Planner) addFinalizedOriginal(step *Step) {
 		original.Removal.Restore != (graph.RestoreID{}) || !p.isPermitted(original) {
 		return
 	}
-	revision := original.BaseRevision + 1
-	finalized := findFinalizingAncestor(step.Deleted, revision, maxOwnerDepth)
-	for _, object := range p.Graph.Incarnations {
-		if finalized == nil && object.BaseRevision == step.Deleted.BaseRevision && isFinalizingAt(object, revision) {
-			finalized = object
-		}
-	}
-	if finalized != nil {
-		p.addFinalizedObject(step, original, finalized)
-	}
+	p.addFinalizedObject(step, original, "an ancestor of its replacement")
 }
 
-func (p *Planner) addFinalizedObject(step *Step, object, finalized *graph.Incarnation) {
+func (p *Planner) addFinalizedObject(step *Step, object *graph.Incarnation, finalizedName string) {
 	if planned := p.byObject[object.GetFirst()]; planned != nil {
 		// With a parent, a selected object whose name is taken is a choice.
 		if len(planned.Parents) == 0 && planned != step && p.isNameTaken(planned) {
@@ -239,7 +231,7 @@ func (p *Planner) addFinalizedObject(step *Step, object, finalized *graph.Incarn
 	p.AddCandidate(step, object, object.DeletionRevision-1).Choice = &Choice{
 		Kind: ChoiceFinalizedData, Revisions: []int64{object.DeletionRevision - 1},
 		Reason: fmt.Sprintf("it was deleted in revision %d, possibly by a finalizer of %s",
-			object.DeletionRevision, finalized.Ref),
+			object.DeletionRevision, finalizedName),
 	}
 }
 

@@ -29,9 +29,9 @@ type Adapter struct {
 	// IsUsedWithoutReference declares that the graph needs the live objects of the resource that have no owner.
 	IsUsedWithoutReference bool
 	// Expand adds the candidates that the step's object needs, other than its cascaded children. With
-	// ExpandsOverwrites, it also gets the steps that overwrite the holder of their name.
-	Expand            func(*Planner, *Step)
-	ExpandsOverwrites bool
+	// ExpandsLiveKeys, it also gets the steps that overwrite the holder of their name, or cancel a deletion.
+	Expand          func(*Planner, *Step)
+	ExpandsLiveKeys bool
 	// Classify applies the resource's exceptions to rule 4, and opens its choices.
 	Classify func(*Planner, *Step)
 	// Complete links a step that writes its key to the other steps.
@@ -79,7 +79,7 @@ func MakePlan(g *graph.Graph, request kube.Request, adapters Adapters, now time.
 		candidatesByKey: map[string][]*Step{}, byObject: map[*graph.Incarnation]*Step{}, steps: map[string]*Step{},
 	}
 	callAdapter := func(function func(*Planner, *Step), step *Step) {
-		if function != nil && step.Source.GetObject() != nil && !step.IsFinal && !step.CancelsDeletion {
+		if function != nil && step.Source.GetObject() != nil && !step.IsFinal {
 			function(p, step)
 		}
 	}
@@ -91,7 +91,11 @@ func MakePlan(g *graph.Graph, request kube.Request, adapters Adapters, now time.
 		for end := len(p.candidates); index < end; index++ {
 			step := p.candidates[index]
 			adapter := adapters[step.Ref.Path]
-			if !step.isOutsideRequest && (!p.isNameTaken(step) || step.Overwrites && adapter.ExpandsOverwrites) {
+			isExpanded := !p.isNameTaken(step)
+			if step.Overwrites || step.CancelsDeletion {
+				isExpanded = adapter.ExpandsLiveKeys
+			}
+			if isExpanded && !step.isOutsideRequest {
 				callAdapter(adapter.Expand, step)
 			}
 		}
@@ -99,8 +103,9 @@ func MakePlan(g *graph.Graph, request kube.Request, adapters Adapters, now time.
 	p.addFinalizedData()
 	p.linkOwners()
 	for _, step := range p.candidates {
-		step.classify()
-		callAdapter(adapters[step.Ref.Path].Classify, step)
+		if step.classify(); !step.CancelsDeletion {
+			callAdapter(adapters[step.Ref.Path].Classify, step)
+		}
 	}
 	p.includeIntermediateOwners()
 	p.resolveNames()
@@ -113,7 +118,9 @@ func MakePlan(g *graph.Graph, request kube.Request, adapters Adapters, now time.
 	p.addUnreadableChildren()
 	p.addLiveDependents()
 	for _, step := range p.listSteps() {
-		callAdapter(adapters[step.Ref.Path].Complete, step)
+		if !step.CancelsDeletion {
+			callAdapter(adapters[step.Ref.Path].Complete, step)
+		}
 	}
 	return p.separateOmissions()
 }

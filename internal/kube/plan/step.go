@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"strings"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
@@ -293,7 +294,13 @@ func (s *Step) setFinalChoice(choice *Choice) {
 }
 
 // OpenChoice applies rule 8 to an evaluated step. It removes the choice of one that no answer would write.
-func (s *Step) OpenChoice() {
+func (s *Step) OpenChoice(request *kube.Request) {
+	// The conflict of data that may be unrelated to the request matters only if the answer includes it.
+	if s.Choice != nil && s.Choice.Kind == ChoiceFinalizedData && s.Action == kube.ActionConflict &&
+		!request.SkipConflicts {
+		s.Choice.Reason += "; its inclusion has a conflict: " + strings.Join(s.Details, "; ")
+		s.setFinalChoice(s.Choice)
+	}
 	hasOtherValue := s.Action == kube.ActionUnchanged && s.ReplacesLive && s.Choice != nil &&
 		s.Choice.Kind == ChoiceChangedData
 	if s.Choice != nil && s.Action.IsWrite() || hasOtherValue {

@@ -94,7 +94,8 @@ func listRelatedData(g *graph.Graph, search relatedSearch) (data []*graph.Incarn
 	return data
 }
 
-// readRelationsOfDeletedObjects reads what the adapters declare for the absent objects among steps and descendants.
+// readRelationsOfDeletedObjects reads what the adapters declare for the reversible deletions among steps and
+// descendants.
 func (s *scanner) readRelationsOfDeletedObjects(
 	ctx context.Context,
 	steps []*plan.Step,
@@ -102,13 +103,13 @@ func (s *scanner) readRelationsOfDeletedObjects(
 ) {
 	deleted := newRelatedSearch()
 	for _, step := range steps {
-		if step.IsAbsent() && step.Deleted.GetLastVersion().Object != nil {
+		if step.IsReversed() && step.Deleted.GetLastVersion().Object != nil {
 			prefixes := s.adapters.ListRelatedPrefixes(step.Ref, step.Source, nil)
 			deleted.addSubject(step.Deleted.GetLastVersion(), prefixes, step.Incarnation.CreateRevision)
 		}
 	}
 	for _, object := range descendants {
-		if last := object.GetLastVersion(); object.IsRemoved() && object.IsCascaded {
+		if last := object.GetLastVersion(); object.IsCascaded && (object.IsRemoved() || s.request.CancelDeletion) {
 			deleted.addSubject(last, s.adapters.ListRelatedPrefixes(object.Ref, last, nil), object.CreateRevision)
 		}
 	}

@@ -93,8 +93,8 @@ var plantedBugs = []struct{ name, path, original, replacement, expectedKind stri
 		"revival of a direct",
 	},
 	{
-		"ReplicaClaimChoiceIsGuessed", "kinds/statefulset.go", "step.Choice = &plan.Choice{", "_ = &plan.Choice{",
-		"revival of a direct",
+		"ReplicaClaimChoiceIsGuessed", "kinds/statefulset.go", "step.Choice = newReplicaClaimChoice(set, step)\n\t}",
+		"}", "revival of a direct",
 	},
 	{
 		"WorkChoiceIsGuessed", "kinds/jobhistory.go", "case request.RepeatWork ||", "case true ||",

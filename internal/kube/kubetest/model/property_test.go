@@ -60,6 +60,17 @@ func TestFormerlyWrongPlans(t *testing.T) {
 		{"UndeleteRepeatsNoFinishedPod", model.Racing, 6042077},
 		{"RepeatedIncludeKeepsBaseRevision", model.Sequential, 5087666},
 		{"OverwriteRestoresClaimsOfAddedReplicas", model.Incident, 4224},
+		{"NewestRunIsFoundByFirstCreation", model.Sequential, 9021166},
+		{"FinalizerOfFormerAncestorOpensChoice", model.Sequential, 9091719},
+		{"ObjectThatOutlivedControllerIsRecreated", model.Sequential, 9179469},
+		{"AdoptionAfterOrphaningMakesChild", model.Sequential, 9190010},
+		{"PruneHoldsNoNewerReplicaSet", model.Racing, 5057561},
+		{"ReplacedReferenceMakesNoFormerOwner", model.Racing, 8025332},
+		{"FormerOwnerIsNoLaterOwner", model.Racing, 9090662},
+		{"CountedFailureOfLivePodIsKept", model.Racing, 9095292},
+		{"UnwritableFinalizedDataIsChoice", model.Incident, 9013196},
+		{"OnlyDataSurvivesOmittedOwner", model.Incident, 9019241},
+		{"KeptStatefulSetHasClaimChoice", model.ConcurrentIncident, 9018473},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			if run := model.RunSeed(test.scenario, test.seed, modeladapter.PlanRewind); run.Violation != nil {
@@ -69,20 +80,19 @@ func TestFormerlyWrongPlans(t *testing.T) {
 	}
 }
 
-// TestOpenViolations has the open histories of journal/rewind-oracle.md that may be the planner's errors.
+// TestOpenViolations has the open histories of journal/rewind-oracle.md. Seed 8027372 is an error of the oracle.
 func TestOpenViolations(t *testing.T) {
 	for scenario, seeds := range map[model.Scenario][]uint64{
-		model.Sequential:         {9021166, 9091719, 9179469, 9190010},
-		model.Racing:             {5057561, 5074408, 8025332, 8027372, 9090662, 9095292},
-		model.Incident:           {9001944, 9013196, 9019241},
-		model.ConcurrentIncident: {9018473},
+		model.Racing:             {5074408, 8027372},
+		model.Incident:           {9001944, 9028990},
+		model.ConcurrentIncident: {9019889},
 	} {
 		for _, seed := range seeds {
 			require.NotNil(t, model.RunSeed(scenario, seed, modeladapter.PlanRewind).Violation,
 				"the expected failure of %s seed %d did not occur: move it to TestFormerlyWrongPlans", scenario, seed)
 		}
 	}
-	t.Skip("expected failure: about one simulated history in 30,000 has a wrong or needlessly refused plan")
+	t.Skip("expected failure: a dependent returns without its owner, or a name choice has no revision")
 }
 
 func TestPlannerSatisfiesProperties(t *testing.T) {
