@@ -73,6 +73,19 @@ an incompressible value can hold that rate there. On tmpfs, 18 s were held, with
 other runs there had heavy steal time and a p99 of 30 ms to 1.7 s. With a window of 3 s, so that blocks are freed, one of three runs
 with as much steal time held 15 s at 78 ms, and two lost a watcher to the window.
 
+### Writing a value once
+
+Storage could refer to a value in the Raft log instead of writing it again. That would remove the overwrites and keep the appends. Before building it, we replayed both patterns without revstore: five threads
+append 510 MiB/s in synced writes of 1 MiB for 28 s, with and without five that overwrite as much. Three alternating runs:
+
+| Pattern | Appends in the slowest second, MiB/s | Seconds below 500 | Slowest write, ms |
+|---|---|---|---|
+| Log and storage | 309, 371, 240 | 14, 2, 6 | 76, 44, 50 |
+| Storage only | 509, 470, 330 | 0, 1, 13 | 18, 43, 31 |
+
+Every slowdown began after 14 or 15 s, at about 7.5 GB of appends, with or without the overwrites. So writing once would help on this host, but would not hold the rate in every run. It would also tie the format of
+storage to that of the log, and was not built. A window of 6 s, which frees blocks, did not help either ([scorecard](scorecard.md#the-main-job-with-huge-pages-and-prefetches)).
+
 ## Small writes
 
 Fairness between connections protects Node Leases only while they have their own connection and far less pending than Pods.

@@ -7,6 +7,37 @@ Each target with its runs. A target counts as met only if every run meets it. Al
 
 The steps are short, and fixes landed between the runs, so no build has every figure.
 
+## The main job with huge pages and prefetches
+
+One 32-core host, five members, the same generator, three alternating runs. "Before" is `b640e8f8`, and "after" adds [the changes](cache-misses.md) from `856cf48d` to `9483e37c`, which landed as `299920cb`. Steps last 4 to 8 s. A figure with † had 5 to 15% of steal time, and one with ‡ refused writes.
+
+| # | Load | Before | After | Result |
+|---|---|---|---|---|
+| T1 | storm, 2 million objects, 8,000/s | 8.7, 5.9, 5.6 | 4.6, 4.2, 4.4 | Met; etcd not rerun |
+| T2 | 64,000/s | 213‡, 90, 34 | 45, 29, 22 | Met; the highest rate held |
+| | 72,000/s | 148‡, 82, 88 | 108†, 54, 54 | |
+| T30 | 80,000/s | 201‡, 201‡, 192‡ | 176, 90, 84 | **Missed**; [profile and limits](cache-misses.md#what-still-limits-the-storm) |
+| | Anonymous memory there, MiB | 748, 754, 758 | 763, 756, 751 | |
+| T29 | heartbeats, 150,000/s | 94†, 29, 54 | 19, 22, 46 | Met |
+| | 190,000/s | 868‡, 418‡, 451‡ | 188, 148, 68 | |
+| | One connection, 200,000 objects, 60,000/s | 736, 9.2, 9.5 | 9.5, 12.0, 8.4 | Met |
+| T25 | large-cluster-plain | 25†, 33†, 11.5 | 10.2, 12.8, 40 | **Missed** in one run |
+| | storm, 400,000 objects: a watcher 250,000 events behind, s | 1.9, 1.2, 1.1 | 1.1, 1.1, 1.2 | |
+| | The slowest of six lists, s | 2.8, 2.2, 2.0 | 2.0, 2.1, 2.0 | |
+| | The slowest of three restarts, s | 0.61, 0.77, 0.64 | 0.41, 0.48, 0.45 | |
+
+The third run after the changes had one slow second in heartbeats (63 ms) and one in large-cluster-plain (80 ms). The cause is unknown; a fault of a huge page is not ruled out. T3 and T5 to T12 were not rerun at full size.
+
+Without those changes, at `b3ebbf4e`:
+
+| # | Load | `c534272` | `b3ebbf4e` | Result |
+|---|---|---|---|---|
+| T4 | broadcast, 100,000 objects, etcd API, 8,000/s | 319†, 17, 18 | 34†, 18, 20 | Met, against etcd's earlier 2,000/s |
+| | 10,000/s | 90†, 36, 42 | 70, 35, 40 | |
+| | `WatchBatches`, 8,000/s | 5,243†, 999, 754 | 39, 39, 37 | Met |
+| T25 | large-cluster for 24 s | | 3,211†‡, 541‡, 2,818‡ | **Missed**: [the disk](large-values.md#writing-a-value-once) |
+| | With a window of 6 s | | 868‡, 2,884‡, 868‡ | |
+
 ## The storm at `83019fe`, against `c534272`
 
 One 32-core host, five members, 2 million objects, steps of 8 s, the same generator, alternating. The first pair had up to 10% and 4% of steal time.
