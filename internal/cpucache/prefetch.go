@@ -1,4 +1,4 @@
-// Package cpucache starts to load memory into the processor's cache, so that the misses of independent accesses overlap.
+// Package cpucache starts to load memory into the processor's cache, so that independent misses overlap.
 // A prefetch is a hint: it does not wait, never faults, and does not race with a write. See journal/cache-misses.md.
 package cpucache
 

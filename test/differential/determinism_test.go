@@ -135,7 +135,7 @@ func compareUnequalMembers(t *testing.T, seed uint64) {
 			require.Equal(t, reference.store.GetHash(), member.store.GetHash(), "entry %d with %+v", g.lastIndex, member.memberOptions)
 			require.Equal(t, expectedKeys, member.readKeys(), "entry %d with %+v", g.lastIndex, member.memberOptions)
 			if member.stream != nil {
-				require.Equal(t, expectedEvents, member.readEvents(), "entry %d with %+v", g.lastIndex, member.memberOptions)
+				require.Equal(t, expectedEvents, member.readEvents(), "entry %d", g.lastIndex)
 			}
 		}
 		batches = g.drawRound()

@@ -97,7 +97,8 @@ func searchLeaves(keys [][]byte, cursors []Cursor) {
 	for position := range cursors {
 		leaf, search := cursors[position].leaf, &searches[position]
 		leaf.keys.continueSearch(search, math.MaxInt)
-		cursors[position] = Cursor{leaf: leaf, position: search.low, isFound: search.isFound, keyCount: leaf.keys.getCount()}
+		keyCount := leaf.keys.getCount()
+		cursors[position] = Cursor{leaf: leaf, position: search.low, isFound: search.isFound, keyCount: keyCount}
 		if search.isFound {
 			leaf.heads.prefetchHead(search.low)
 		}
