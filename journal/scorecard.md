@@ -50,9 +50,9 @@ One 32-core host, five members, 2 million objects, steps of 8 s, the same genera
 | 64,000 | 688 with refusals, 119, 113 | 188 with refusals, 74, 43 |
 | Highest rate held | 40,000, 56,000, 40,000 | 40,000, 56,000, 64,000 |
 
-T25 to T38 were measured on the commits that changed them, mostly on a busy host and in short runs: see [large-values](large-values.md),
+T25 to T34 were measured on the commits that changed them, mostly on a busy host and in short runs: see [large-values](large-values.md),
 [proposal-intake](proposal-intake.md), [consistent-lists](consistent-lists.md), [cold-starts](cold-starts.md), [raw-files](raw-files.md),
-[history-reads](history-reads.md), [lease-checkpoints](lease-checkpoints.md), [slow-members](slow-members.md) and [archive](archive.md).
+[history-reads](history-reads.md), [lease-checkpoints](lease-checkpoints.md) and [archive](archive.md).
 
 ## Storage and recovery at `c0ab4ee0`, against `c534272`
 
@@ -79,6 +79,41 @@ The runs are from that commit's predecessors, on a shared 32-core host with a lo
   Each batch indexed the whole plan for its quota check, a third of revctl's serial time. Before that was skipped for namespaces without a quota, the commands took 15.9, 11.3, 14.2 s
   and 36.8, 24.7, 29.7 s. Batches of 4 MiB instead of 1 took 13.1, 9.6, 9.8 s and 30.4, 19.4, 30.0 s, which is within the noise. Both commands together use about 70 s of CPU time in revctl, so 9 s on 8 processors:
   20 to compare, merge and describe each changed object, 14 in the collector, and 12 to read and decode. Planning takes three quarters of the time that revctl waits.
+
+## Slow and distant members
+
+`revbench scenario slow-leader slow-followers --client clientv3 --workload storm-mixed --list-interval 0 --objects 50000
+--resources 20 --streams 5 --connections 6 --rate 16000 --duration 3s`, five members. Write p99 in ms from 2 s after the
+fault's start, and in brackets that of those 2 s. Reads and deliveries are within twice the writes' figure.
+
+At `84a907c`, both scenarios ran at once, each on 16 cores of a 32-core host. The first run had 16% steal time. The only
+run of `c534272` had 28%, and refused writes without a fault, so its column has the figures that the targets were set by.
+
+| # | Fault | `c534272` | `84a907c` | Result |
+|---|---|---|---|---|
+| | None, in the leader's and in the followers' runs | | 655, 22, 39; 311, 29, 31 | |
+| T35 | The leader runs 50% | 66 to 4,017, up to 69% refused | 188, 25, 27 (172, 96, 111) | Met |
+| | Runs 10% | | 1,147, 22, 1,868 (3,539, 524, 1,901) | **Missed** in one run |
+| | 5 Mbit/s | | 401 with 2,809 refusals, 24, 25 (5,636, 5,243, 5,493) | **Missed** in the run with steal time |
+| | 20 Mbit/s | | 418, 30, 24 (803, 721, 786) | Met |
+| | Stalls | | 168, 27, 28 (1,343, 770, 606) | Met |
+| T36 | Two followers run 50% | 63 to 5,680, up to 30% refused | 143, 22, 28 (147, 78, 98) | Met |
+| | Run 10% | | 4,063, 3,408, 3,146, all with refusals (5,505, 4,588, 4,588) | **Missed** |
+| | 5 Mbit/s | | 121 with 186 refusals, 27, 27 (4,850, 172, 26) | **Missed** in the run with steal time |
+| | 20 Mbit/s | | 360, 24, 23 (113, 27, 23) | Met |
+| | Stalls | | 40, 28, 24 (50, 33, 26) | Met |
+| T37 | 40 ms at 40,000/s: write and read medians, of 80 needed | 51% refused | 109, 102, 104; 100, 96, 96. Nothing refused | **Missed**: 1.2 to 1.4 times |
+
+With the leader's 5 Mbit/s, two runs refused about 4,700 writes in the first 2 s. In the last three faults of T36, the followers may still have been shedding from the fault before.
+
+T38 ran for 5 minutes on a busy host, with one processor for each member. No member shed its clients in any run. `c534272` had no election.
+
+| Fault | Changes of leader | Result |
+|---|---|---|
+| Three members are offered 40,000, 30,000 and 30,000 writes/s, and complete 9,700, 12,200 and 14,800 | 0, 0, 0 | Met. That host's capacity varied, so the 90% are **not shown** |
+| All five run 50%, at 500 writes/s | 0, in one run | Met |
+| All run 10% | About 7, in one run: transfers of a leader that lags | **Missed** |
+| All links stall | 3; at `46cc7c3` 1, 1, 2 | **Missed** in one run |
 
 ## Across machines
 
