@@ -11,6 +11,9 @@ import (
 // socketInodeOffset is that of idiag_inode in struct inet_diag_msg.
 const socketInodeOffset = 68
 
+// nativeOrder is read at the start, because the first call of nl.NativeEndian must not be concurrent with a request.
+var nativeOrder = nl.NativeEndian()
+
 // socketQuery is struct inet_diag_req_v2 of sock_diag(7).
 type socketQuery struct {
 	Family, Protocol      uint8
@@ -40,5 +43,5 @@ func findSocketInode(local, remote netip.AddrPort) (uint32, error) {
 	if err != nil {
 		return 0, err
 	}
-	return binary.NativeEndian.Uint32(messages[0][socketInodeOffset:]), nil
+	return nativeOrder.Uint32(messages[0][socketInodeOffset:]), nil
 }
