@@ -24,6 +24,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [recovery-and-archive-check](recovery-and-archive-check.md): An independent test of recovery and the archive.
 - [archive-reads-and-operations-check](archive-reads-and-operations-check.md): An independent test of reads from the archive, and of fleet operations.
 - [access-check](access-check.md): An independent check of permissions and history reads.
+- [incarnation-and-relay-check](incarnation-and-relay-check.md): An independent test of incarnations, withdrawn revisions and the relay.
 
 ## Replication and membership
 
