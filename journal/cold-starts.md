@@ -53,8 +53,8 @@ each key, 4 KB of garbage, and the workers were idle meanwhile.
 
 A dictionary of 64 or 28 KB, whose tables fit a smaller cache, was no faster, and took 8 to 30% more bytes. Only the load uses that stride. Members must keep writing equal files.
 
-On the idle host, three alternating runs: 25.3, 21.0 and 20.1 s before, and 11.6, 9.6 and 9.7 s after. On 8 processors they take 9.5, 8.1 and 8.2 s. The target of 8 s is missed.
-Encoding is still 60% of the CPU time, which on 4 processors is a floor of 8 s.
+On the idle host, three alternating runs: 25.3, 21.0 and 20.1 s before, and 11.6, 9.6 and 9.7 s after. On 8 processors they take 9.5, 8.1 and 8.2 s. That missed the target of 8 s.
+Encoding was still 60% of the CPU time, which on 4 processors was a floor of 8 s.
 
 ### Tags in the dictionary's tables
 
@@ -76,7 +76,9 @@ hash above its position. The output has the same size, and members gain too.
 | Tags, and every third position | 9.3, 9.7, 8.9 | 30.2, 31.4, 28.5 |
 
 A chunk's values now also alias its message, instead of being copied one by one. With both changes, the CPU time on a busy host fell from 52, 52 and 56 s to 46, 43 and 45.
-The proxy uses 82% of its four processors, so `8cacb35c` queued 8 MiB of batches for the workers. That showed no gain on the busy host (18.7, 23.3 and 18.1 s against 17.9, 19.2 and 20.9), and was removed.
+The proxy uses 82% of its four processors, so the loader now queues 8 MiB of batches, on which the workers continue while it writes and seals a file.
+That showed no gain on the busy host (18.7, 23.3 and 18.1 s against 17.9, 19.2 and 20.9), and was removed at first. On a quiet one, it took **6.9, 7.2 and 7.3 s** against 8.6, 7.5
+and 7.6, with 23 to 25 s of CPU time against 25 to 28. It always ran second after a restart of the member, which may favor it. The target is met, and the floor on 4 processors is 6 s.
 
 ### Sending stored payloads
 

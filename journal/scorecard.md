@@ -67,11 +67,21 @@ The runs are from that commit's predecessors, on a shared 32-core host with a lo
 | | `restore --in-batches` of as many changed ones | 10 s | 31.2, 33.4, 31.9 s | 33.8, 28.8, 25.9 s | **Missed** |
 | T31 | `large-cluster`, a window of 11 times the live size, with erasure | 1.5 | 3.07 | 1.26 | Met |
 | | `encrypted`, a window of 12, with erasure | 1.5 | 3.84 | 1.23 | Met |
-| | A window of 3.2, with erasure; of 0.7, without | 1.5 | 4.01; 3.50 | 1.72; 2.11 | **Missed**: [designs](raw-files.md#further-designs) |
+| | A window of 3.2, with erasure; of 0.7, without | 1.5 | 4.01; 3.50 | 1.72; 2.10 | **Missed**: [designs](raw-files.md#further-designs) |
 | T33 | In the engine, after a restart, behind 29 million revisions: a namespace | 200 ms | 4,990, 4,290, 3,809 | 296, 86, 97 | **Missed** in one run, at a load average of 90 |
 | | Ten versions of a prefix | 200 ms | 4,125, 4,428, 3,198 | 259, 57, 95 | **Missed** in that run |
 | | A quiet prefix's catch-up | 200 ms | 13,473, 12,258, 11,635 | 152, 66, 104 | Met |
 | | A past first page beside 10 million tombstones | 200 ms | 5,432, 4,383, 3,546 | 97, 17, 18 | Met |
+
+On a quiet 32-core host, at `e705a155` and for T32 with the [load's queue](cold-starts.md#tags-in-the-dictionarys-tables). The storm had five members, 2 million objects and steps of 2 s.
+
+| # | Measure | Target | New | Result |
+|---|---|---|---|---|
+| T32 | A proxy's warm-up on 4 processors | 8 s | 6.9, 7.2, 7.3 s | Met |
+| T5 | One watcher | 5 s | 4.2, 4.3, 3.9 s | Met |
+| | 500 stalled: write p99, including their creation | Doubled at most | 1.1, 2.2, 9.6 times; no more memory | **Missed** in two runs, and not profiled |
+| | 50 lagging, in their first 6 s | The same | 2.1, 1.4, 1.7 times; 23 to 46 MB more | **Missed** in one run |
+| T8 | An empty member | 30 s; doubled at most | 2.4, 2.5, 2.5 s; 1.8, 1.9, 1.9 times | Met. `82ccbc7` took twice as long, at 1.1 to 1.3 times |
 
 - **T31** is `BenchmarkWindow` with files of 2 MiB, without the manifest, which these small runs overweight. Its three runs are equal.
 - **T33** is `BenchmarkQuietHistory` and `BenchmarkPastList`. The ten versions were not rerun behind 100 million updates.

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -8,8 +9,12 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
-// loadStride saves a third of the time of encoding a value for up to 5% more bytes. See journal/cold-starts.md.
-const loadStride = 2
+const (
+	// loadStride saves a third of the time of encoding a value for up to 5% more bytes. See journal/cold-starts.md.
+	loadStride = 2
+	// A BaseLoader queues this fraction of Options.FileBytes.
+	loadQueueDivisor = 2
+)
 
 var loadEncoders = sync.Pool{New: func() any {
 	encoder := new(valueEncoder)
@@ -24,8 +29,9 @@ type BaseLoader struct {
 	// indexes is used only with dictionary, because batches of two dictionaries can be encoded at once.
 	dictionary *record.Dictionary
 	indexes    *dictionaryIndexCache
-	// pending is being encoded, or is nil.
-	pending *loadBatch
+	// pending are being encoded, oldest first. pendingBytes is the size of their keys and values.
+	pending      []*loadBatch
+	pendingBytes int
 }
 
 // loadBatch is a sequence of versions, whose records workers encode without accessing the engine.
@@ -39,17 +45,37 @@ type loadBatch struct {
 // StartLoad returns the loader of an engine without records.
 func (e *Engine) StartLoad() *BaseLoader { return &BaseLoader{writer: &e.writer} }
 
-// AddVersions starts to encode versions, and appends those of the last call. The keys must be in ascending order, also
+// AddVersions starts to encode versions, and appends earlier ones. The keys must be in ascending order, also
 // across calls, but can have any revisions: the log is searched only above the base. It retains versions.
 func (l *BaseLoader) AddVersions(versions []kv.KeyValue) error {
-	previous := l.pending
-	l.pending = l.startBatch(versions)
-	return l.appendBatch(previous)
+	if len(versions) > 0 {
+		l.pending, l.pendingBytes = append(l.pending, l.startBatch(versions)), l.pendingBytes+sumVersionBytes(versions)
+	}
+	// The workers continue with the queued batches while the caller writes and seals a file.
+	return l.appendPending(func() bool {
+		return len(l.pending) > 1 && l.pendingBytes > l.writer.engine.options.FileBytes/loadQueueDivisor
+	})
+}
+
+func (l *BaseLoader) appendPending(isDue func() bool) (err error) {
+	for err == nil && isDue() {
+		oldest := l.pending[0]
+		l.pending, l.pendingBytes = slices.Delete(l.pending, 0, 1), l.pendingBytes-sumVersionBytes(oldest.versions)
+		err = l.appendBatch(oldest)
+	}
+	return err
+}
+
+func sumVersionBytes(versions []kv.KeyValue) (sizeBytes int) {
+	for position := range versions {
+		sizeBytes += len(versions[position].Key) + len(versions[position].Value)
+	}
+	return sizeBytes
 }
 
 // FinishLoad makes revision, which no loaded version exceeds, the current and the base revision.
 func (l *BaseLoader) FinishLoad(revision kv.Revision) error {
-	w, err := l.writer, l.AddVersions(nil)
+	w, err := l.writer, l.appendPending(func() bool { return len(l.pending) > 0 })
 	if err != nil {
 		return err
 	}
@@ -93,7 +119,7 @@ func (b *loadBatch) encodeVersions(start, end int, indexes *dictionaryIndexCache
 	}
 }
 
-// appendBatch adds batch, which may be nil, to the log and the index.
+// appendBatch adds batch to the log and the index.
 func (l *BaseLoader) appendBatch(batch *loadBatch) error {
 	for w := l.writer; batch != nil; {
 		keys, heads, err := batch.appendRecords(w)

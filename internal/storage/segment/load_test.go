@@ -32,7 +32,9 @@ func TestLoadedVersionsAreReadBackAcrossDictionaryChanges(t *testing.T) {
 		}
 	}
 	loader := engine.StartLoad()
-	for versions := range slices.Chunk(expected, 900) {
+	// Several of the small batches are queued when the dictionary changes.
+	small, large := expected[:versionCount/2], expected[versionCount/2:]
+	for _, versions := range slices.AppendSeq(slices.Collect(slices.Chunk(small, 3)), slices.Chunk(large, 900)) {
 		require.NoError(t, loader.AddVersions(versions))
 	}
 	require.NoError(t, loader.FinishLoad(baseRevision))
