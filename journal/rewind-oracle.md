@@ -51,7 +51,9 @@ eight (2042857: a former owner's child was still terminating). The remaining six
 A further 10,000 incidents with races ended in a panic of the model. After its fix, they had 2 violations without a twin, which
 are not analyzed (9024385, 9026083). The open sequential and racing plans of the first two rows below were the same before these fixes.
 The goal is still not met: each run of 100,000 racing histories finds 2 to 9 new ones. Eleven of the histories that these runs left open
-[have been fixed since](bugs/rewind-plans-under-races.md). `TestOpenViolations` keeps the first three rows.
+[have been fixed since](bugs/rewind-plans-under-races.md). After these fixes, 21,000 new histories of each of the sequential, racing and both incident scenarios
+(5,000 from seed 11,000,000, and 16,000 from 12,000,000) and 5,000 stuck deletions had 4 violations without a twin. All are of the second row's kind
+(incident 12008946, 12011544, 12014478, 12015448), and the earlier planner has them too. `TestOpenViolations` keeps the first three rows.
 
 | Open | Scenario and seed |
 |---|---|
