@@ -113,3 +113,8 @@ did not block that deletion, so the collector could probably finish it first. It
 ## A login without a leader
 
 `TestResultOfEachMethodInEachServerState` expects `Authenticate` to [ignore the demand for a leader](bugs/password-client-repeats-its-endpoint.md).
+
+## Undelete after a jump
+
+The expected failure `TestKeyWhoseDeletionIsWithdrawnCanBeCopied` is now `TestCopyOfWithdrawnRevisionIsRefused`, and requires the refusal.
+[The fix](bugs/undelete-after-jump.md) is in the client, and `TestKeysDeletedInWithdrawnRevisionsAreRecreated` tests it.

@@ -99,8 +99,8 @@ func TestSecondJumpKeepsEarlierRevisionsWithdrawn(t *testing.T) {
 	f.requireWithdrawnTail()
 }
 
-// revctl undelete reads and copies a key at the revision before its deletion.
-func TestKeyWhoseDeletionIsWithdrawnCanBeCopied(t *testing.T) {
+// The client may have seen that revision with the value of a lost write.
+func TestCopyOfWithdrawnRevisionIsRefused(t *testing.T) {
 	f, tail := newFixtureBeforeLoss(t)
 	f.BeginUncommittedLog(false)
 	f.applyBatch(append(tail, encodeOperations(t, newDelete("unchanged", "")))...)
@@ -109,8 +109,6 @@ func TestKeyWhoseDeletionIsWithdrawnCanBeCopied(t *testing.T) {
 	request := newRestoreWrites(&historypb.RestoreWrite{
 		Key: []byte("unchanged"), Action: &historypb.RestoreWrite_CopyRevision{CopyRevision: copyRevision},
 	})
-	if _, _, err := f.PlanRestore(request, mvcc.NewUnsharedBudget()); err != nil {
-		require.ErrorIs(t, err, rpctypes.ErrGRPCCompacted)
-		t.Skip("expected failure: the revision before a withdrawn deletion is withdrawn too")
-	}
+	_, _, err := f.PlanRestore(request, mvcc.NewUnsharedBudget())
+	require.ErrorIs(t, err, rpctypes.ErrGRPCCompacted)
 }

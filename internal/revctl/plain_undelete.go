@@ -16,7 +16,9 @@ import (
 // plainUndelete is a confirmed undelete of plain keys. It is sent as explicit writes, which fail together if a source
 // has left the window. The server's own undelete would write the remaining keys.
 type plainUndelete struct {
-	plan *historypb.RestoreResponse
+	keys                       client.Keys
+	minRevision, guardRevision int64
+	plan                       *historypb.RestoreResponse
 	// sourceRevision precedes the oldest deletion that writes revert, which is that of oldestKey.
 	sourceRevision int64
 	oldestKey      []byte
@@ -43,7 +45,9 @@ func (a *app) prepareUndelete(
 	if err != nil {
 		return nil, err
 	}
-	undelete := &plainUndelete{plan: plan, sourceRevision: plan.Revision}
+	undelete := &plainUndelete{
+		keys: keys, minRevision: minRevision, guardRevision: guardRevision, plan: plan, sourceRevision: plan.Revision,
+	}
 	for _, change := range plan.Changes {
 		if change.LeaseExpired {
 			continue
@@ -95,12 +99,29 @@ func (a *app) applyUndelete(ctx context.Context, undelete *plainUndelete) (*hist
 	applied, err := a.client.ApplyRestore(ctx, undelete.sourceRevision, undelete.writes)
 	switch {
 	case errors.Is(err, rpctypes.ErrCompacted):
+		window, windowErr := a.client.GetRetention(ctx)
+		if windowErr != nil {
+			return nil, fmt.Errorf("%w, so nothing was changed: read the history window: %w", err, windowErr)
+		} else if undelete.sourceRevision >= window.OldestRevision {
+			return a.undeleteWithdrawnKeys(ctx, undelete)
+		}
 		return nil, fmt.Errorf("%w, so nothing was changed: %w", err, newExpiredDeletionError(undelete.oldestKey))
 	case err != nil:
 		return nil, err
 	}
 	addSkippedChanges(applied, undelete.plan)
 	return applied, nil
+}
+
+// undeleteWithdrawnKeys uses the server's own undelete, because no explicit write can name a withdrawn revision. It
+// fails after the write if a planned deletion has left the window meanwhile.
+func (a *app) undeleteWithdrawnKeys(ctx context.Context, undelete *plainUndelete) (*historypb.RestoreResponse, error) {
+	options := client.RestoreOptions{GuardRevision: undelete.guardRevision}
+	applied, err := a.client.Undelete(ctx, undelete.keys, undelete.minRevision, options)
+	if err != nil {
+		return nil, err
+	}
+	return applied, a.checkPlannedKeys(ctx, undelete.plan, applied)
 }
 
 // addSkippedChanges adds the keys that planned reports with lease_expired to applied, whose writes omit them.

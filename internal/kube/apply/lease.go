@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -39,6 +40,13 @@ func (e *evaluation) checkLease(ctx context.Context, step *plan.Step) {
 			"its lease can be kept only at cluster version 3; upgrade and start every member")
 	case errors.Is(err, rpctypes.ErrCompacted) && e.store.HasArchive:
 		step.SetAction(kube.ActionSkip, kube.ReasonLease)
+	case errors.Is(err, rpctypes.ErrCompacted):
+		if isRetained, retentionErr := e.store.IsRevisionRetained(ctx, step.ReadRevision); !isRetained {
+			e.Err = cmp.Or(retentionErr, err)
+		} else {
+			step.SetAction(kube.ActionConflict,
+				"its lease cannot be copied from a withdrawn revision; undelete this key by itself")
+		}
 	case err != nil:
 		e.Err = err
 	case response.GetChanges()[0].GetLeaseExpired():

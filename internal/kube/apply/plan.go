@@ -224,6 +224,9 @@ func ListRawConflicts(ctx context.Context, store *scan.Store, request kube.Reque
 		ctx,
 		positions,
 		func(ctx context.Context, index int, keyValue *mvccpb.KeyValue, err error) error {
+			if err != nil && request.Undelete {
+				keyValue, err = store.ReadWithdrawnVersion(ctx, positions[index], err)
+			}
 			step := &plan.Step{
 				Key:          positions[index].Key,
 				ReadRevision: positions[index].Revision,

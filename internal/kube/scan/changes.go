@@ -88,6 +88,13 @@ func (s *Store) collectChanges(
 	for index, sequence := range sequences {
 		for version, err := range sequence {
 			if errors.Is(err, rpctypes.ErrCompacted) && index == 0 && windowOptions.MaxRevision != 0 {
+				if isRetained, err := s.IsRevisionRetained(ctx, windowOptions.MaxRevision); err != nil {
+					return nil, err
+				} else if isRetained {
+					// A jump has skipped or withdrawn MaxRevision, so only the client can apply that bound.
+					options.MaxRevision = 0
+					return s.collectChanges(ctx, selection, options, min(maxRevision, windowOptions.MaxRevision))
+				}
 				break // The remaining revisions have left the window.
 			} else if err != nil {
 				return nil, err

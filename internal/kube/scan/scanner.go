@@ -213,11 +213,11 @@ func (s *scanner) executeReads(ctx context.Context, reads []read) (versions []*k
 		return nil
 	}
 	var positions []Position
-	var isRequired []bool
+	var uncached []read
 	for _, read := range reads {
 		if _, isCached := s.results[read.Position]; !isCached {
 			s.results[read.Position] = nil
-			positions, isRequired = append(positions, read.Position), append(isRequired, read.isRequired)
+			positions, uncached = append(positions, read.Position), append(uncached, read)
 		}
 	}
 	results := make([]*kube.Entry, len(positions))
@@ -225,8 +225,12 @@ func (s *scanner) executeReads(ctx context.Context, reads []read) (versions []*k
 		ctx,
 		positions,
 		func(ctx context.Context, index int, keyValue *mvccpb.KeyValue, err error) error {
+			read := uncached[index]
+			if err != nil && (!read.isRequired || read.removal.Revision != 0) {
+				keyValue, err = s.store.ReadWithdrawnVersion(ctx, read.Position, err)
+			}
 			results[index] = s.store.NewEntry(ctx, keyValue)
-			if !isRequired[index] && errors.Is(err, rpctypes.ErrCompacted) {
+			if !read.isRequired && errors.Is(err, rpctypes.ErrCompacted) {
 				return nil
 			}
 			return err
