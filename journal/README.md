@@ -51,6 +51,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [large-cluster-across-machines](large-cluster-across-machines.md): The large control plane across machines.
 - [proposal-intake](proposal-intake.md): Many small writes.
 - [cache-misses](cache-misses.md): Huge pages and prefetches on the path of a write.
+- [huge-pages-test](huge-pages-test.md): An independent test of those changes.
 - [shedding-clients](shedding-clients.md): Moving clients off a slow member.
 - [slow-members](slow-members.md): Judging slow members.
 - [write-path-check](write-path-check.md): An independent check of the write path under faults.

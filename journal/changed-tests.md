@@ -118,3 +118,7 @@ did not block that deletion, so the collector could probably finish it first. It
 
 The expected failure `TestKeyWhoseDeletionIsWithdrawnCanBeCopied` is now `TestCopyOfWithdrawnRevisionIsRefused`, and requires the refusal.
 [The fix](bugs/undelete-after-jump.md) is in the client, and `TestKeysDeletedInWithdrawnRevisionsAreRecreated` tests it.
+
+## Huge pages
+
+`TestLaterAllocationsHaveHugePageAdviceWithoutResidentMemory` is skipped where [mapped memory is limited](bugs/start-under-mapping-limit.md). Its assertions are the same.

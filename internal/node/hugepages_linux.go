@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -17,6 +18,8 @@ const (
 	minHugePageLimitBytes = 1 << 30
 	// heapChunkBytes bounds what the runtime clears, and so makes resident, if an allocation starts in used memory.
 	heapChunkBytes = 4 << 20
+	// strictOvercommitMode is the value of vm.overcommit_memory with which the kernel enforces its commit limit.
+	strictOvercommitMode = "2"
 )
 
 // adviseHugePages asks for transparent huge pages for the future heap of a process that may use limitBytes. They halve
@@ -26,7 +29,7 @@ const (
 // The advice belongs to a mapping, and the runtime maps its heap as that grows. So the heap is first grown without
 // touching it. The runtime never unmaps it, and uses its lowest addresses first.
 func adviseHugePages(limitBytes int64) {
-	if limitBytes < minHugePageLimitBytes {
+	if limitBytes < minHugePageLimitBytes || isMappedMemoryLimited() {
 		return
 	}
 	defer debug.FreeOSMemory()
@@ -40,4 +43,17 @@ func adviseHugePages(limitBytes int64) {
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, address&-pageBytes, heapChunkBytes, unix.MADV_HUGEPAGE)
 	}
 	runtime.KeepAlive(chunks)
+}
+
+// isMappedMemoryLimited reports whether untouched mappings count against a limit: RLIMIT_AS, RLIMIT_DATA, or the commit
+// limit of strict overcommit. The runtime exits if it cannot grow the heap, and data files need mappings too.
+func isMappedMemoryLimited() bool {
+	for _, resource := range []int{unix.RLIMIT_AS, unix.RLIMIT_DATA} {
+		var limit unix.Rlimit
+		if err := unix.Getrlimit(resource, &limit); err != nil || limit.Cur != unix.RLIM_INFINITY {
+			return true
+		}
+	}
+	mode, err := os.ReadFile("/proc/sys/vm/overcommit_memory")
+	return err != nil || string(bytes.TrimSpace(mode)) == strictOvercommitMode
 }

@@ -3,12 +3,14 @@ package node
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"unsafe"
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // readMappingFlags returns the VmFlags of the mapping that contains address.
@@ -27,12 +29,12 @@ func readMappingFlags(t *testing.T, address uintptr) (flags []string) {
 	return flags
 }
 
-func readAnonymousBytes(t *testing.T) int64 {
+func readProcessStatus(t *testing.T) procfs.ProcStatus {
 	process, err := procfs.Self()
 	require.NoError(t, err)
 	status, err := process.NewStatus()
 	require.NoError(t, err)
-	return int64(status.RssAnon)
+	return status
 }
 
 // The advice depends on how the runtime grows and reuses its heap.
@@ -40,11 +42,34 @@ func TestLaterAllocationsHaveHugePageAdviceWithoutResidentMemory(t *testing.T) {
 	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
 		t.Skip("the kernel has no transparent huge pages")
 	}
+	if isMappedMemoryLimited() {
+		t.Skip("mapped memory is limited, so no advice is given")
+	}
 	const limitBytes = 4 << 30
-	previousBytes := readAnonymousBytes(t)
+	previousBytes := int64(readProcessStatus(t).RssAnon)
 	hugePageAdvice.Do(func() { adviseHugePages(limitBytes) })
-	require.Less(t, readAnonymousBytes(t)-previousBytes, int64(limitBytes/hugePageDivisor/8))
+	require.Less(t, int64(readProcessStatus(t).RssAnon)-previousBytes, int64(limitBytes/hugePageDivisor/8))
 
 	allocated := make([]byte, 64<<20)
 	require.Contains(t, readMappingFlags(t, uintptr(unsafe.Pointer(&allocated[len(allocated)/2]))), "hg")
+}
+
+// A limit applies to a whole process, and the runtime never unmaps its heap, so each case runs in a child process.
+func TestHugePageAdviceFitsResourceLimits(t *testing.T) {
+	const childVariable = "REVSTORE_TEST_RESOURCE_LIMIT"
+	resources := map[string]int{"RLIMIT_AS": unix.RLIMIT_AS, "RLIMIT_DATA": unix.RLIMIT_DATA}
+	if resource, isChild := resources[os.Getenv(childVariable)]; isChild {
+		status := readProcessStatus(t)
+		usedBytes := map[int]uint64{unix.RLIMIT_AS: status.VmSize, unix.RLIMIT_DATA: status.VmData}[resource]
+		limitBytes := usedBytes + maxHugePageBytes/2
+		require.NoError(t, unix.Setrlimit(resource, &unix.Rlimit{Cur: limitBytes, Max: limitBytes}))
+		adviseHugePages(hugePageDivisor * maxHugePageBytes)
+		return
+	}
+	for name := range resources {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"="+name, "GOMAXPROCS=2")
+		output, err := child.CombinedOutput()
+		require.NoError(t, err, "%s: %.300s", name, output)
+	}
 }
