@@ -94,29 +94,35 @@ On a quiet 32-core host, at `e705a155` and for T32 with the [load's queue](cold-
 
 `revbench scenario slow-leader slow-followers --client clientv3 --workload storm-mixed --list-interval 0 --objects 50000
 --resources 20 --streams 5 --connections 6 --rate 16000 --duration 3s`, five members. Write p99 in ms from 2 s after the
-fault's start, and in brackets that of those 2 s. Reads and deliveries are within twice the writes' figure.
+fault's start, and in brackets that of those 2 s. Unless stated, nothing is refused, and reads and deliveries are as fast.
 
-At `84a907c`, both scenarios ran at once, each on 16 cores of a 32-core host. The first run had 16% steal time. The only
-run of `c534272` had 28%, and refused writes without a fault, so its column has the figures that the targets were set by.
+On a quiet 32-core host, with one run of `c534272`:
 
-| # | Fault | `c534272` | `84a907c` | Result |
+| # | Fault | `c534272` | `a5a2785` | Result |
 |---|---|---|---|---|
-| | None, in the leader's and in the followers' runs | | 655, 22, 39; 311, 29, 31 | |
-| T35 | The leader runs 50% | 66 to 4,017, up to 69% refused | 188, 25, 27 (172, 96, 111) | Met |
-| | Runs 10% | | 1,147, 22, 1,868 (3,539, 524, 1,901) | **Missed** in one run |
-| | 5 Mbit/s | | 401 with 2,809 refusals, 24, 25 (5,636, 5,243, 5,493) | **Missed** in the run with steal time |
-| | 20 Mbit/s | | 418, 30, 24 (803, 721, 786) | Met |
-| | Stalls | | 168, 27, 28 (1,343, 770, 606) | Met |
-| T36 | Two followers run 50% | 63 to 5,680, up to 30% refused | 143, 22, 28 (147, 78, 98) | Met |
-| | Run 10% | | 4,063, 3,408, 3,146, all with refusals (5,505, 4,588, 4,588) | **Missed** |
-| | 5 Mbit/s | | 121 with 186 refusals, 27, 27 (4,850, 172, 26) | **Missed** in the run with steal time |
-| | 20 Mbit/s | | 360, 24, 23 (113, 27, 23) | Met |
-| | Stalls | | 40, 28, 24 (50, 33, 26) | Met |
-| T37 | 40 ms at 40,000/s: write and read medians, of 80 needed | 51% refused | 109, 102, 104; 100, 96, 96. Nothing refused | **Missed**: 1.2 to 1.4 times |
+| | None, in the leader's and in the followers' runs | 23; 8 | 9, 10, 9; 9, 9, 8 | |
+| T35 | The leader runs 10% | 623, reads 3,146, 22,068 refusals | 10, 12, 9 (336, 418, 287) | Met |
+| | 5 Mbit/s | 3,649, 48,074 refusals | 10, 10, 9 (1,442 with 4,400 refusals, 1,114, 5,243) | Met for writes and reads. Delivery **missed** in one run: 11, 10, 82 |
+| T36 | Two followers run 10% | 15, reads 2,687, 19,477 refusals | 11, 10, 9 (303, 1,212, 1,212) | Met |
+| | 5 Mbit/s | 3,867, 13,550 refusals | 10, 9, 8 (2,687, 3,342, 3,211) | Met |
+| T37 | 40 ms at 40,000/s: write and read medians, of 80 needed | 100; 121 | 96, 129, 92; 92, 115, 90 | **Missed** in one run, whose median without the delay was 36 |
 
-With the leader's 5 Mbit/s, two runs refused about 4,700 writes in the first 2 s. In the last three faults of T36, the followers may still have been shedding from the fault before.
+The other faults last ran at `84a907c`, before [the faster trial](shedding-clients.md#a-trial-on-a-starved-member), with both
+scenarios at once on 16 cores each. The first run had 16% steal time. The followers may still have been shedding when their
+link faults began.
 
-T38 ran for 5 minutes on a busy host, with one processor for each member. No member shed its clients in any run. `c534272` had no election.
+| Fault | Leader | Two followers |
+|---|---|---|
+| None | 655, 22, 39 | 311, 29, 31 |
+| Runs 50% | 188, 25, 27 (172, 96, 111) | 143, 22, 28 (147, 78, 98) |
+| 20 Mbit/s | 418, 30, 24 (803, 721, 786) | 360, 24, 23 (113, 27, 23) |
+| Stalls | 168, 27, 28 (1,343, 770, 606) | 40, 28, 24 (50, 33, 26) |
+| Runs 10%, then **missed** | 1,147, 22, 1,868 | 4,063, 3,408, 3,146, with refusals |
+| 5 Mbit/s, then **missed** | 401 with refusals, 24, 25 | 121 with refusals, 27, 27 |
+
+T37 had write medians of 109, 102 and 104 there. No slow fault was timed at peak load.
+
+T38 ran for 5 minutes on a busy host, with one processor for each member. No member shed its clients in any run. `c534272` was not rerun.
 
 | Fault | Changes of leader | Result |
 |---|---|---|
