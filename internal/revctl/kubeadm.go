@@ -25,15 +25,12 @@ func (a *app) newKubeadmCommand() *cobra.Command {
 	flags.StringSliceVar(&nodes, "nodes", nil, "every control plane node, as NAME=IP_ADDRESS")
 	flags.StringVar(&imageRepository, "image-repository", "", "repository that has the image, as REPOSITORY/etcd:100.0.0")
 	flags.StringVar(&dataDirectory, "data-dir", "/var/lib/revstore", "data directory of revstore on each node")
-	printSteps := func(name, path string, plan func(kubeadm.Cluster, string) ([]kubeadm.Step, error)) error {
+	printSteps := func(plan func(kubeadm.Cluster) ([]kubeadm.Step, error)) error {
 		cluster, err := kubeadm.NewCluster(nodes, imageRepository, dataDirectory)
 		if err != nil {
 			return err
 		}
-		if path, err = kubeadm.CleanPath(name, path); err != nil {
-			return err
-		}
-		steps, err := plan(cluster, path)
+		steps, err := plan(cluster)
 		if err != nil {
 			return err
 		}
@@ -47,24 +44,35 @@ func (a *app) newKubeadmCommand() *cobra.Command {
 	migrate := &cobra.Command{
 		Use: "migrate --nodes NODES --image-repository REPOSITORY", Short: "Replace a running etcd", Args: requireArguments(0, 0),
 		RunE: func(*cobra.Command, []string) error {
-			return printSteps("--etcd-data-dir", etcdDirectory, kubeadm.Cluster.PlanMigration)
+			directory, err := kubeadm.CleanPath("--etcd-data-dir", etcdDirectory)
+			if err != nil {
+				return err
+			}
+			return printSteps(func(cluster kubeadm.Cluster) ([]kubeadm.Step, error) {
+				return cluster.PlanMigration(directory)
+			})
 		},
 	}
 	migrate.Flags().StringVar(&etcdDirectory, "etcd-data-dir", "/var/lib/etcd", "data directory of etcd on each node")
-	command.AddCommand(migrate, &cobra.Command{
-		Use: "restore FILE --nodes NODES --image-repository REPOSITORY", Args: requireArguments(1, 1),
-		Short: "Restore the backup that every node has at the path FILE",
-		RunE: func(_ *cobra.Command, arguments []string) (err error) {
-			identityPath := a.identityPath
-			if identityPath != "" {
-				if identityPath, err = kubeadm.CleanPath("--identity", identityPath); err != nil {
-					return err
-				}
-			}
-			return printSteps("FILE", arguments[0], func(cluster kubeadm.Cluster, path string) ([]kubeadm.Step, error) {
-				return cluster.PlanRestore(path, identityPath)
-			})
-		},
-	})
+	restore := &cobra.Command{
+		Use:   "restore (FILE | --archive URL) --nodes NODES --image-repository REPOSITORY [--at TIME]",
+		Short: "Restore a backup or an archive that every node can read",
+		Long: "Restore a backup or an archive that every node can read. A node keeps its manifest of revstore, with\n" +
+			"your flags. A node without one gets the default manifest.\n\n" + locationHelp,
+		Args: requireFileOrArchive,
+	}
+	archiveLocation := restore.Flags().String("archive", "", "restore from the archive at `URL`")
+	parseRestoreTime := registerRestoreTimeFlag(restore)
+	restore.RunE = func(_ *cobra.Command, arguments []string) (err error) {
+		source := kubeadm.Source{Location: *archiveLocation, IsArchive: true, IdentityPath: a.identityPath}
+		if len(arguments) > 0 {
+			source.Location, source.IsArchive = arguments[0], false
+		}
+		if source.At, err = parseRestoreTime(); err != nil {
+			return err
+		}
+		return printSteps(func(cluster kubeadm.Cluster) ([]kubeadm.Step, error) { return cluster.PlanRestore(source) })
+	}
+	command.AddCommand(migrate, restore)
 	return command
 }

@@ -26,6 +26,9 @@ func TestKubeadmValidatesFlags(t *testing.T) {
 		"migrate " + valid + "--data-dir /var/$HOME":             "expected an absolute path",
 		"restore " + valid + "revstore.backup":                   "expected an absolute path",
 		"restore " + valid + "/var/lib/revstore/revstore.backup": "outside --data-dir",
+		"restore " + valid + "--archive /var/lib/revstore":       "outside --data-dir",
+		"restore " + valid + "--archive s3://bucket/$HOME":       "or s3://BUCKET/PREFIX",
+		"restore " + valid + "--archive /archive --at never":     "--at",
 	} {
 		require.Contains(t, runCommand(t, nil, strings.Fields("kubeadm "+arguments)...).stderr, expected)
 	}
@@ -40,4 +43,14 @@ func TestKubeadmRestorePassesIdentity(t *testing.T) {
 		"--identity", path)
 	require.Contains(t, result.stdout, "snapshot status /backup --identity "+path)
 	require.Contains(t, result.stdout, "snapshot restore /backup --identity "+path)
+}
+
+func TestKubeadmRestoreSelectsOnePointOfArchive(t *testing.T) {
+	result := runCommand(t, nil, "kubeadm", "restore", "--archive", " s3://bucket/a ", "--at=2026-01-02T04:00:00+01:00",
+		"--nodes=cp1=10.0.0.1,cp2=10.0.0.2", "--image-repository=r")
+	const restore = "revctl snapshot restore --archive s3://bucket/a --at 2026-01-02T03:00:00Z --data-dir "
+	require.Contains(t, result.stdout, "revctl archive status s3://bucket/a\n")
+	require.Contains(t, result.stdout, restore+`"$directory/data"`)
+	require.Contains(t, result.stdout,
+		restore+`/var/lib/revstore --voters 2 --revision "${REVISION:?}" --point "${POINT:?}"`)
 }

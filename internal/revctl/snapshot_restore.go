@@ -33,28 +33,20 @@ func (a *app) newSnapshotRestoreCommand() *cobra.Command {
 			"clients may have seen, so their watches are refused and they list again. The first run chooses that\n" +
 			"revision and prints the command for the other members.\n\n" + locationHelp,
 		Example: "  revctl snapshot restore revstore.backup --data-dir /var/lib/revstore",
-		Args: func(command *cobra.Command, arguments []string) error {
-			if command.Flags().Changed("archive") {
-				return requireArguments(0, 0)(command, arguments)
-			}
-			return requireArguments(1, 1)(command, arguments)
-		},
+		Args:    requireFileOrArchive,
 	}
 	flags := command.Flags()
 	registerTargetFlags(command, &r.target, "revision of the new cluster, as printed for its first member")
-	atText := flags.String("at", "", "restore the state as of `TIME` (default: the last state)")
+	parseRestoreTime := registerRestoreTimeFlag(command)
 	flags.StringVar(&r.archiveLocation, "archive", "", "restore from the archive at `URL`")
 	flags.Int64Var(&r.maxPoint, "point", 0, "ignore the archive's points after `N`, as printed for the first member")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if flags.Changed("point") && (len(arguments) > 0 || r.maxPoint < 1) {
 			return fmt.Errorf("--point is %d, expected a positive number, and --archive", r.maxPoint)
 		}
-		if flags.Changed("at") {
-			at, err := parseTimeFlag("--at", *atText, time.Now())
-			if err != nil {
-				return err
-			}
-			r.at = &at
+		var err error
+		if r.at, err = parseRestoreTime(); err != nil {
+			return err
 		}
 		restored, err := r.restoreSource(command.Context(), arguments)
 		if err != nil {
@@ -63,6 +55,25 @@ func (a *app) newSnapshotRestoreCommand() *cobra.Command {
 		return r.printRestored(restored)
 	}
 	return command
+}
+
+func requireFileOrArchive(command *cobra.Command, arguments []string) error {
+	if command.Flags().Changed("archive") {
+		return requireArguments(0, 0)(command, arguments)
+	}
+	return requireArguments(1, 1)(command, arguments)
+}
+
+// registerRestoreTimeFlag adds --at. parseTime returns nil if that is absent.
+func registerRestoreTimeFlag(command *cobra.Command) (parseTime func() (*time.Time, error)) {
+	text := command.Flags().String("at", "", "restore the state as of `TIME` (default: the last state)")
+	return func() (*time.Time, error) {
+		if !command.Flags().Changed("at") {
+			return nil, nil
+		}
+		at, err := parseTimeFlag("--at", *text, time.Now())
+		return &at, err
+	}
 }
 
 // restoreSource restores the file in arguments, or the archive if there is none.

@@ -93,7 +93,7 @@ func (p *controlPlane) runProcedure(arguments string) {
 	assignment := ""
 	for _, step := range steps[:len(steps)-1] {
 		output := nodesByName[step.Node].runScript("%s\n%s", assignment, step.Script)
-		assignment += regexp.MustCompile(`export REVISION=\d+`).FindString(output)
+		assignment += regexp.MustCompile(`export REVISION=\d+( POINT=\d+)?`).FindString(output)
 	}
 	// The last step is "revctl doctor", which can also report the test machine's file system and space.
 	findings, _ := p.nodes[0].executeScript(steps[len(steps)-1].Script)
@@ -139,6 +139,16 @@ revctl snapshot save %s --endpoints https://127.0.0.1:2379 --cacert ca.crt --cer
 	return path
 }
 
+func (p *controlPlane) saveArchive() (directory string) {
+	directory = p.nodes[0].directory + "/archive"
+	p.nodes[0].runScript(`cd /etc/kubernetes/pki/etcd
+revctl archive run --to %[1]s --allow-unencrypted \
+  --endpoints https://127.0.0.1:2379 --cacert ca.crt --cert peer.crt --key peer.key >/dev/null 2>&1 &
+until revctl archive status %[1]s; do sleep 0.5; done
+kill $!; wait`, directory)
+	return directory
+}
+
 func TestMigrationFromEtcdSurvivesUpgradeAndRestore(t *testing.T) {
 	plane := initControlPlane(t, "", "")
 	plane.joinNode()
@@ -172,4 +182,9 @@ func TestInitAndJoinOnRevstore(t *testing.T) {
 	plane.joinNode()
 	plane.upgradeNodes()
 	plane.requireNamespaces("1")
+	archiveDirectory := plane.saveArchive()
+	plane.createNamespace("test-2")
+	plane.runProcedure("restore --archive " + archiveDirectory)
+	plane.requireNamespaces("1")
+	require.Contains(t, plane.nodes[1].readManifest("etcd"), "100.0.0-kubeadm", "the manifest of kubeadm was replaced")
 }

@@ -20,17 +20,21 @@ var (
 	annotationPattern     = regexp.MustCompile(`(?m)^  annotations:\n.*\n`)
 )
 
-func (c Cluster) formatManifest(node Node, used ports) string {
+func (c Cluster) formatInitialCluster(used ports) string {
 	var peers []string
 	for _, peer := range c.Nodes {
 		peers = append(peers, peer.Name+"="+peer.formatURL(used.peer))
 	}
+	return strings.Join(peers, ",")
+}
+
+func (c Cluster) formatManifest(node Node, used ports) string {
 	manifest := strings.NewReplacer(
 		"https://10.0.0.1:2379", node.formatURL(used.client), "https://10.0.0.1:2380", node.formatURL(used.peer),
 		"2379", used.client, "2381", used.metrics, "--name=cp1", "--name="+node.Name,
 		"registry.example/revstore", c.ImageRepository, "/var/lib/revstore", c.DataDirectory,
 	).Replace(commentPattern.ReplaceAllString(deploy.StaticPod, ""))
-	return initialClusterPattern.ReplaceAllLiteralString(manifest, "--initial-cluster="+strings.Join(peers, ","))
+	return initialClusterPattern.ReplaceAllLiteralString(manifest, "--initial-cluster="+c.formatInitialCluster(used))
 }
 
 // formatTemporaryManifest returns a Pod that runs beside etcd's, and that kubeadm does not take for a member of etcd.

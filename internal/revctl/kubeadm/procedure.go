@@ -79,48 +79,6 @@ func (c Cluster) PlanMigration(etcdDirectory string) ([]Step, error) {
 	return p.steps, nil
 }
 
-// PlanRestore replaces the cluster's data with the backup at backupPath, which every node must have, like the key at
-// identityPath unless that is empty.
-func (c Cluster) PlanRestore(backupPath, identityPath string) ([]Step, error) {
-	for name, path := range map[string]string{"FILE": backupPath, "--identity": identityPath} {
-		if strings.HasPrefix(path, c.DataDirectory+"/") {
-			return nil, fmt.Errorf("%s is %s, expected a path outside --data-dir %s", name, path, c.DataDirectory)
-		}
-	}
-	source := backupPath
-	if identityPath != "" {
-		source += " --identity " + identityPath
-	}
-	p, previousDirectory := &procedure{Cluster: c}, c.DataDirectory+".before-restore"
-	for _, node := range c.Nodes {
-		p.addStep(node, "Check the backup, before anything is stopped.",
-			"revctl snapshot status "+source, "test ! -e "+previousDirectory)
-	}
-	for _, node := range c.Nodes {
-		p.addStep(node, "Stop the control plane, and set the data aside. A running controller manager would delete restored objects.",
-			stopManifest("kube-controller-manager"), stopManifest("kube-apiserver"), stopManifest("etcd"),
-			"while pgrep -f '^[^ ]*kube-(apiserver|controller-manager) ' >/dev/null; do sleep 1; done",
-			waitForExit(node, standardPorts), fmt.Sprintf("[ ! -e %[1]s ] || mv %[1]s %[2]s", c.DataDirectory, previousDirectory))
-	}
-	restore := fmt.Sprintf("revctl snapshot restore %s --data-dir %s --voters %d", source, c.DataDirectory, len(c.Nodes))
-	for index, node := range c.Nodes {
-		description := "Restore and start this member. Set REVISION first, as the step on " + c.Nodes[0].Name + " has printed it."
-		command := restore + ` --revision "${REVISION:?}"`
-		if index == 0 {
-			description = "Restore and start the first member. This prints the REVISION for the others."
-			command = "output=$(" + restore + ")\n" + `echo "$output" | sed -n 's/.*starts at revision \([0-9]*\).*/export REVISION=\1/p'`
-		}
-		p.addStep(node, description, command, writeManifest("etcd", c.formatManifest(node, standardPorts)))
-	}
-	for _, node := range c.Nodes {
-		p.addStep(node, "Start the API server and the controller manager.", waitForMember(standardPorts),
-			startManifest("kube-apiserver"), waitForAPIServer(node), startManifest("kube-controller-manager"))
-	}
-	p.editConfiguration()
-	p.checkSetup(previousDirectory)
-	return p.steps, nil
-}
-
 func (p *procedure) moveAPIServers(used ports) {
 	const path, hiddenPath = manifestDirectory + "/kube-apiserver.yaml", manifestDirectory + "/.kube-apiserver.yaml"
 	flag := "--etcd-servers=" + p.formatEndpoints(used.client)
