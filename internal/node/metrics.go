@@ -32,6 +32,12 @@ func (n *node) registerSetupMetrics(registerer prometheus.Registerer) {
 	if _, err := (vfs.OS{}).GetIdentity(n.config.DataDirectory); err == nil {
 		verifiable.Set(1)
 	}
+	volatile := factory.NewGauge(prometheus.GaugeOpts{
+		Name: "revstore_disk_volatile", Help: "1 if --data-dir is in memory, as on tmpfs, and is lost at a reboot.",
+	})
+	if vfs.IsInMemory(n.config.DataDirectory) {
+		volatile.Set(1)
+	}
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "revstore_data_directory_info", Help: "1, with --data-dir as a label.",
 		ConstLabels: prometheus.Labels{"path": strings.ToValidUTF8(n.config.DataDirectory, "?")},

@@ -13,9 +13,9 @@ const VolatileDirectory = "/dev/shm"
 // DescribeBtrfsMounts returns a value that changes when any Btrfs file system is mounted again. It returns the empty
 // string if path is not on Btrfs, or if VolatileDirectory is not in memory.
 func DescribeBtrfsMounts(path string) (description string) {
-	var fileSystem, volatile unix.Statfs_t
+	var fileSystem unix.Statfs_t
 	if unix.Statfs(path, &fileSystem) != nil || uint32(fileSystem.Type) != unix.BTRFS_SUPER_MAGIC ||
-		unix.Statfs(VolatileDirectory, &volatile) != nil || volatile.Type != unix.TMPFS_MAGIC {
+		!IsInMemory(VolatileDirectory) {
 		return ""
 	}
 	// Each mounted file system has a directory that is named after its UUID, and sysfs does not reuse inode numbers.

@@ -135,6 +135,13 @@ func describeMount(path string, device uint64) (string, error) {
 	return describeMountID(&fileSystem, &status)
 }
 
+// IsInMemory reports whether path is on tmpfs or ramfs, where no file survives a reboot.
+func IsInMemory(path string) bool {
+	var fileSystem unix.Statfs_t
+	return unix.Statfs(path, &fileSystem) == nil &&
+		(fileSystem.Type == unix.TMPFS_MAGIC || uint32(fileSystem.Type) == unix.RAMFS_MAGIC)
+}
+
 func describeMountID(fileSystem *unix.Statfs_t, status *unix.Statx_t) (string, error) {
 	isEvidence := false
 	// Other file systems may return to a snapshot, with its change times, while mounted: ZFS, Btrfs and remote ones do.

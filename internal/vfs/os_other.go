@@ -20,6 +20,9 @@ func (OS) GetInode(string) (Inode, error) { return Inode{}, errors.ErrUnsupporte
 // VolatileDirectory is used only on Linux.
 const VolatileDirectory = ""
 
+// IsInMemory returns false, because it knows only the file systems of Linux.
+func IsInMemory(string) bool { return false }
+
 // DescribeBtrfsMounts returns the empty string, because Btrfs needs Linux.
 func DescribeBtrfsMounts(string) string { return "" }
 

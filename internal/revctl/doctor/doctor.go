@@ -99,6 +99,14 @@ func checkCertificates(member Member) (findings []Finding) {
 }
 
 func checkFileSystem(member Member) []Finding {
+	if member.After.getValue("revstore_disk_volatile") == 1 {
+		return []Finding{{
+			"file system", member.Name,
+			"Its --data-dir is in memory (tmpfs or ramfs), so no write survives a power loss",
+			"Restart it with an empty --data-dir on ext4 or XFS, one member at a time; " +
+				"for a sole voter, restore a backup there",
+		}}
+	}
 	const metric = "revstore_disk_verifiable"
 	if !member.After.has(metric) || member.After.getValue(metric) == 1 {
 		return nil

@@ -62,6 +62,7 @@ func TestEachMistakeOfMemberIsFound(t *testing.T) {
 		{changes: series{"revstore_time_seconds": " 1000000002"}, scrapeDuration: 2 * time.Second},
 		{changes: series{"revstore_certificate_expiry_timestamp_seconds": `{role="peer"} 1000086400`}, expected: "c: certificates"},
 		{changes: series{"revstore_disk_verifiable": " 0"}, expected: "c: file system"},
+		{changes: series{"revstore_disk_volatile": " 1"}, expected: "c: file system"},
 		{changes: series{"revstore_initial_cluster_info": `{peer_url="http://c:1"} 1`}, expected: "c: --initial-cluster"},
 		{changes: series{"etcd_mvcc_db_total_size_in_bytes": " 1.01e9"}, expected: "c: space"},
 		{changes: series{"etcd_mvcc_db_total_size_in_bytes": " 1.01e9"}, windowAge: time.Hour},
