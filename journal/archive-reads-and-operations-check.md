@@ -10,8 +10,8 @@ Nothing found:
 - With a real kube-apiserver and controller manager, a Namespace was undeleted whole from before the window, and from before a gap.
 - The amd64 release: checksums, the package's content and programs, the image's names.
 - `doctor`: a stopped member, mixed builds, `--initial-cluster`, an expiring certificate, the quota, the ConfigMap. No false alarm when idle or under light load.
-- Proxies that list themselves or each other serve nothing, and recover when a member returns. In a cycle that never had a member, the log says "catching up" and does not name the cycle.
+- Proxies that list themselves or each other serve nothing, and recover when a member returns. In a cycle that never had a member, the log said "catching up". Such proxies send no heartbeats, so their refusals now carry their ids in a trailer, and the log names the cycle.
 
-Not fixed: `doctor` accepts a data directory on tmpfs. `kubeadm restore` has no `--archive`, and its manifests lack the operator's flags. The steps of `kubeadm` were read, and run only by the existing test of a three-node migration, upgrade and restore, which passed.
+Fixed [later](bugs/doctor-and-kubeadm-omissions.md): `doctor` accepted a data directory on tmpfs. `kubeadm restore` had no `--archive`, and its manifests lacked the operator's flags. The steps of `kubeadm` were read, and run only by the existing test of a three-node migration, upgrade and restore, which passed.
 
 Not tested: wrong clocks, unverifiable file systems, arm64, Amazon's S3, large archives.

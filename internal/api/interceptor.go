@@ -11,6 +11,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
@@ -101,6 +102,9 @@ func (i *interceptor) interceptStream(
 	i.metrics.recordStreamStart(info.FullMethod)
 	guarded := i.newAuthorizedStream(stream, info.FullMethod)
 	err := i.admitCall(stream.Context(), info.FullMethod)
+	if i.Proxy != nil && info.FullMethod == deltapb.Delta_Subscribe_FullMethodName && errors.Is(err, errNotServing) {
+		stream.SetTrailer(metadata.Pairs(rpcmeta.AwaitedProxiesKey, i.Backend.GetStatus().ProxyPath))
+	}
 	if err == nil {
 		err = i.confirmDenial(stream.Context(), info.FullMethod, guarded.guard.checkStream)
 	}

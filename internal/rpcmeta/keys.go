@@ -37,6 +37,10 @@ const (
 	AcceptsLZ4Key  = "accepts-lz4-blocks"
 )
 
+// AwaitedProxiesKey is the trailer with which a proxy refuses Delta.Subscribe before its first session. It holds the
+// link ids of that proxy and of all that it waits for.
+const AwaitedProxiesKey = "revstore-awaited-proxies-bin"
+
 // BuildKey is the header of a Status response that holds the server's version.
 const BuildKey = "revstore-build"
 

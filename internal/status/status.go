@@ -58,7 +58,7 @@ type Status struct {
 	IsLearner    bool
 	// HopCount is zero on a member. On a proxy, it is the number of proxies up to the member, including itself.
 	HopCount uint32
-	// ProxyPath is deltapb.ServerState.ProxyPath.
+	// ProxyPath is deltapb.ServerState.ProxyPath or, before the first session, the value of rpcmeta.AwaitedProxiesKey.
 	ProxyPath string
 	// IsServing is false until the member has caught up. Such a member answers only status and liveness requests.
 	IsServing bool

@@ -65,6 +65,7 @@ type FailoverClient struct {
 	current      atomic.Pointer[sessionSlot]
 	connectError atomic.Pointer[error]
 	preference   int
+	awaited      awaitedProxies
 	// leaderTime is the monotonic time of the last byte from a current session with a leader, or of the link's
 	// creation.
 	leaderTime atomic.Int64
@@ -103,7 +104,8 @@ func NewFailoverClient(config Config) *FailoverClient {
 func (l *FailoverClient) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	failureLog := rate.Sometimes{Interval: failureLogInterval}
+	// A cycle shows only after a few attempts, and must not wait for the interval of their failures.
+	failureLogs := map[bool]*rate.Sometimes{false: {Interval: failureLogInterval}, true: {Interval: failureLogInterval}}
 	for ctx.Err() == nil {
 		previous := l.current.Load().session
 		next, err := l.selectSession(ctx, previous)
@@ -124,7 +126,9 @@ func (l *FailoverClient) Run(ctx context.Context) error {
 			l.useSession(ctx, previous)
 		case ctx.Err() == nil:
 			l.connectError.Store(&err)
-			failureLog.Do(func() { l.config.Logger.Warn("no upstream endpoint is available", "error", err) })
+			failureLogs[errors.Is(err, errCycle)].Do(func() {
+				l.config.Logger.Warn("no upstream endpoint is available", "error", err)
+			})
 			time.Sleep(AttemptInterval)
 		}
 	}
@@ -291,7 +295,7 @@ func (l *FailoverClient) GetConnectError() error { return *cmp.Or(l.connectError
 func (l *FailoverClient) GetStatus() status.Status {
 	session := l.current.Load().session
 	if session == nil {
-		return status.Status{}
+		return status.Status{ProxyPath: l.awaited.getPath() + l.id}
 	}
 	state := session.state.Load()
 	result := status.Status{

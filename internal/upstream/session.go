@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,6 +83,10 @@ func (l *FailoverClient) openSession(ctx context.Context, endpoint url.URL) (*Se
 	if err == nil {
 		go session.requestBarriers(heartbeats)
 		err = session.receiveHeartbeat(heartbeats)
+		// The trailer is complete only after an error of the stream.
+		if status.Code(err) == codes.Unavailable {
+			err = cmp.Or(l.awaited.recordRefusal(heartbeats.Trailer(), l.id), err)
+		}
 	}
 	if status.Code(err) == codes.Unimplemented {
 		err = errNoDeltaService
