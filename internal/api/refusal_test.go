@@ -44,25 +44,37 @@ func TestGatewayHoldsRefusalUntilRequestTimeout(t *testing.T) {
 	requireHeld("/v3/kv/range")
 }
 
-func TestGatewaySendsWatchResponseAsOneChunk(t *testing.T) {
-	s := startTestServer(t, api.Config{})
+// startGatewayWatch returns the HTTP/1 response to request, with its chunked encoding.
+func startGatewayWatch(t *testing.T, s *testServer, request string) *bufio.Reader {
 	gateway := httptest.NewServer(s.Gateway)
-	defer gateway.Close()
+	t.Cleanup(gateway.Close)
 	connection, err := net.Dial("tcp", gateway.Listener.Addr().String())
 	require.NoError(t, err)
-	defer connection.Close()
+	t.Cleanup(func() { _ = connection.Close() })
 	_, err = fmt.Fprintf(connection, "POST /v3/watch HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s",
-		len(createRequestJSON), createRequestJSON)
+		len(request), request)
 	require.NoError(t, err)
-	reader := bufio.NewReader(connection)
-	for _, sizeBytes := range []int{17_000, 1_000_000, 0} {
-		var line string // The end of a chunk ends a line.
-		for !strings.HasPrefix(line, "{") {
-			line, err = reader.ReadString('\n')
-			require.NoError(t, err)
+	return bufio.NewReader(connection)
+}
+
+// readJSONChunk returns the next chunk that starts a JSON object.
+func readJSONChunk(t *testing.T, reader *bufio.Reader) string {
+	for {
+		line, err := reader.ReadString('\n') // The end of a chunk ends a line.
+		require.NoError(t, err)
+		if strings.HasPrefix(line, "{") {
+			return line
 		}
+	}
+}
+
+func TestGatewaySendsWatchResponseAsOneChunk(t *testing.T) {
+	s := startTestServer(t, api.Config{})
+	reader := startGatewayWatch(t, s, createRequestJSON)
+	for _, sizeBytes := range []int{17_000, 1_000_000, 0} {
+		line := readJSONChunk(t, reader)
 		require.True(t, strings.HasSuffix(strings.TrimSpace(line), "}}"), "chunk of %d bytes", len(line))
-		_, err = s.client.Put(s.ctx, "key", strings.Repeat("x", sizeBytes))
+		_, err := s.client.Put(s.ctx, "key", strings.Repeat("x", sizeBytes))
 		require.NoError(t, err)
 	}
 }

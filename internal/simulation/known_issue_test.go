@@ -122,3 +122,24 @@ func TestScenarioVoterThatMissedTwoRemovalsNeedsNoOperator(t *testing.T) {
 	})
 	t.Skip("expected failure: a voter that has missed two removals cannot be told from an old copy of the larger cluster")
 }
+
+func TestNeededVoterRebootsAfterDroppingStorage(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		stopClients(c)
+		members[0].kill()
+		members[0].restartAfter(longOutage)
+		reconnect := disconnectMembers(c, members[1:2], members[2:])
+		dropStorage(c, members[2])
+		requireCondition(c, "the replica is open", func() bool { return members[2].process != nil })
+		stopMembers(members[2])
+		startMembers(members[2])
+		reconnect()
+		isAcknowledged := startWrite(c, members[1])
+		if c.runUntil(10*time.Second, func() bool { return *isAcknowledged }) {
+			c.reportViolation("the expected failure did not occur: remove the skip, and the known issue")
+		}
+		startMembers(members[0])
+		requireProgress(c, members...)
+	})
+	t.Skip("expected failure: a voter that reboots between dropping its storage and a snapshot counts as empty")
+}

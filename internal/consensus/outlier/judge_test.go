@@ -235,3 +235,14 @@ func TestIntermittentDelayOfAnyLeaderCausesOneTakeover(t *testing.T) {
 	}
 	require.Equal(t, 1, c.takeoverCount)
 }
+
+func TestSuccessorWithSlowLinksIsReplaced(t *testing.T) {
+	c := newTestCluster(t)
+	c.leaderDelay = 200 * time.Millisecond
+	c.runFor(t, 10*time.Second)
+	require.Equal(t, 1, c.takeoverCount, "the leader changed although all links are equally slow")
+	c.leaderDelay, c.members[c.leaderID].linkDelay = 0, 200*time.Millisecond
+	c.runFor(t, time.Minute)
+	require.Equal(t, 1, c.takeoverCount, "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: after an unconfirmed takeover, a slow successor leads for maxTakeoverBackoff")
+}

@@ -131,3 +131,19 @@ func TestDamagedKeyFilterIsReported(t *testing.T) {
 		require.ErrorIs(t, err, storage.ErrCorrupt)
 	}
 }
+
+func TestHistoryOfPrefixWithoutSlashSkipsUnrelatedRecords(t *testing.T) {
+	t.Parallel()
+	disk := memfs.New(1)
+	s := newTestStore(t, disk, "/data")
+	query := s.writeQuietNamespace()[0]
+	query.Keys = kv.Range{Start: []byte("/registry/pods/shop"), End: []byte("/registry/pods/shoq")}
+	require.NoError(t, s.reopenEngine())
+	readCounts := countOperations(disk, memfs.OperationRead)
+	events, err := formatEvents(s.Engine, query)
+	require.NoError(t, err)
+	require.Len(t, events, 300)
+	require.Greater(t, readCounts[".segment"], 4000,
+		"the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: the key filter has only path components that end with a slash")
+}
