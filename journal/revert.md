@@ -46,3 +46,17 @@ These histories have no claims, Jobs or racing controllers, and Helm's operation
 
 `restore --helm-release` then took 1,124 to 1,250 ms, because cluster-scoped objects are found by listing the keys of all writes since. If the manifests
 have only built-in namespaced kinds, the server now filters by namespace: 150 to 199 ms. Other releases still pay for that list. A revert lists only its own revisions.
+
+## Planning times with 2 million objects
+
+These are from `BenchmarkLargeStore` in `internal/revctl`. With `-revctl.objects 2000000`, on 8 cores of a loaded machine, these plans took:
+
+| Plan | Time |
+|---|---|
+| `revert` of one revision | 10 to 18 ms |
+| `revert` or `restore` of a Helm release of 100 Deployments | 0.11 to 0.20 s |
+| That `restore`, if the release may have cluster-scoped objects | 0.75 to 1.6 s |
+| `revert`, or `restore --keep`, of a namespace of 1,000 objects | 0.15 to 0.35 s |
+
+On the quiet machine, with 2 million objects and 1.2 million later updates, the plans for a namespace of 1,000 objects took 0.51 to 0.66 s for `undelete --cancel-deletion`,
+and 0.36 to 0.49 s for `restore --overwrite-recreated`.

@@ -117,3 +117,23 @@ a follower's call needs 80 ms. The two changes were not timed apart: the first r
 - With equal narrow or stalling links, the simulation still has a member shed for some seconds in 2 of 48 seeds.
 - If the successor's links are narrow too, it leads for up to 10 minutes.
 - The learned base round trip lasts up to 10 minutes, so a route that has become longer counts as a fault for that time.
+
+## The parameters
+
+Members measure their round trips to each other, their own pauses, and how long entries wait to be applied. A member is
+*slow* if one of these delays exceeds 15 ms plus three times what a majority of the voters sees, in four of the last eight
+periods of 100 ms. It stays slow until 2 s after the delay has ended, and up to 2 minutes if that recurs.
+
+Only the leader's links carry the log, so a load that would fill any leader's links also causes one takeover. The next is
+allowed once the former leader has been slow as a follower too, or a leader has been healthy for 4 s (doubling each time that a leader is slow again), or
+after 10 minutes.
+
+A shedding member refuses calls with an error that clientv3 retries elsewhere, drains the connection, and delays the
+handshake of the next for 15 s at a time. It tells clients with and without other endpoints apart by whether refused requests return. So a client that repeats one identical request
+stays, and calls with under 500 ms left are never refused. The delayed handshakes complete as soon as the member recovers,
+or another member fails or becomes slow. A client that loses its other endpoints for another reason waits for up to 15 s.
+
+A member that is 50 ms behind a majority, or has just been replaced as a slow leader, sends no further write to the leader
+until it is judged, for at most a second. If it then sheds, clientv3 repeats those writes and its waiting reads elsewhere.
+Writes that were already sent wait until the member has applied them. A member that lacks processors and is 200 ms behind
+pauses apply while it refuses calls, for at most 2 s.
