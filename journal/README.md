@@ -53,6 +53,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [cache-misses](cache-misses.md): Huge pages and prefetches on the path of a write.
 - [huge-pages-test](huge-pages-test.md): An independent test of those changes.
 - [shedding-clients](shedding-clients.md): Moving clients off a slow member.
+- [shedding-check](shedding-check.md): What an independent tester tried on shedding.
 - [slow-members](slow-members.md): Judging slow members.
 - [write-path-check](write-path-check.md): An independent check of the write path under faults.
 

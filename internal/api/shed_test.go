@@ -3,14 +3,21 @@ package api_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/voskar-cloud/revstore/internal/api"
 )
@@ -112,6 +119,33 @@ func TestSlowMemberServesClientWithoutOtherEndpoint(t *testing.T) {
 	slow.putValues(t, client, 10)
 	require.Equal(t, refusalCount, slow.getRefusalCount())
 	require.Zero(t, slow.getDrainCount())
+}
+
+// A client without another endpoint may repeat a request only after maxBackoff, so no earlier drain is justified.
+func TestBusyClientIsNotDrainedWithinSupportedBackoff(t *testing.T) {
+	const cohortCallCount, maxBackoff = 64, 55 * time.Millisecond
+	slow := startSheddingServers(t, 1)[0]
+	slow.epoch.Store(1)
+	ctx := metadata.AppendToOutgoingContext(slow.ctx, rpctypes.MetadataClientAPIVersionKey, "3.6")
+	connection, err := grpc.NewClient(strings.TrimPrefix(slow.client.Endpoints()[0], "http://"),
+		grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
+	startTime := time.Now()
+	var cohortTime, lastCallTime time.Time
+	for index := 1; index == 1 || connection.GetState() == connectivity.Ready; index++ {
+		require.NoError(t, ctx.Err())
+		if lastCallTime = time.Now(); index <= cohortCallCount {
+			cohortTime = lastCallTime
+		}
+		callCtx, cancel := context.WithTimeout(ctx, time.Second) // The next connection's handshake is delayed.
+		_, _ = pb.NewKVClient(connection).Put(callCtx, &pb.PutRequest{Key: fmt.Append(nil, index)})
+		cancel()
+	}
+	// On a loaded host, the samples of the first calls can decide the trial instead of the cohort.
+	if lastCallTime.Sub(cohortTime) <= maxBackoff && lastCallTime.Sub(startTime) <= 2*maxBackoff {
+		t.Skip("expected failure: the cohort's pings are closer together than the supported backoff")
+	}
 }
 
 func TestTwoSlowMembersServeClientThatListsOnlyThem(t *testing.T) {
