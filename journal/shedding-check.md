@@ -11,8 +11,8 @@ It covered the changes to [shedding](shedding-clients.md), slow members and smal
 | 800 writes in 100 ms from a client with one endpoint and a `BackoffWaitBetween` of 50 ms | **Locked out** in 4 of 5 rounds: all calls reached their timeout of 3 s |
 | The same without a slow member; with the default backoff and 800 or 3,000 writes | 0 of 3; 0 of 11 |
 
-The lockout's cause is that the two pings of a cohort are 30 ms apart, so a busy client is drained before its first retry.
-With 90 ms, it occurred in 0 of 6 rounds. The effect of that on the time to drain a starved member was not measured.
+The lockout's cause is that the two pings of a cohort were 30 ms apart, so a busy client was drained before its first retry.
+With the present 90 ms, it occurred in 0 of 6 rounds. The effect of that on the time to drain a starved member was not measured.
 
 With an election timeout of 1.5 s or more, `attest` reported "not waiting" for about the first 10 s of a wiped member.
 

@@ -144,7 +144,7 @@ func TestBusyClientIsNotDrainedWithinSupportedBackoff(t *testing.T) {
 	}
 	// On a loaded host, the samples of the first calls can decide the trial instead of the cohort.
 	if lastCallTime.Sub(cohortTime) <= maxBackoff && lastCallTime.Sub(startTime) <= 2*maxBackoff {
-		t.Skip("expected failure: the cohort's pings are closer together than the supported backoff")
+		t.Fatalf("drained %v after the cohort, expected over %v", lastCallTime.Sub(cohortTime), maxBackoff)
 	}
 }
 

@@ -8,6 +8,8 @@ const (
 	cohortCallCount         = 64
 	minCohortDepartureCount = 36
 	cohortPingCount         = 2
+	// cohortPingInterval exceeds the longest supported backoff of clientv3, which is 50 ms with a jitter of 10%.
+	cohortPingInterval = 3 * pingInterval
 )
 
 // trialCohort decides the trial of a busy client with fewer round trips than its samples need. Each round trip takes
@@ -61,7 +63,7 @@ func (c *connection) handleCohortPing(trial *endpointTrial) {
 		trial.cohort.pingCount++
 	}
 	if trial.cohort.pingCount < cohortPingCount {
-		time.AfterFunc(pingInterval, func() {
+		time.AfterFunc(cohortPingInterval, func() {
 			c.mutex.Lock()
 			defer c.flushAndUnlock()
 			if c.state == stateOpen && c.trial == trial {
