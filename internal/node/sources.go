@@ -25,9 +25,9 @@ const (
 
 // ownFlags do not exist in etcd, so a configuration file that was written for it does not replace them.
 var ownFlags = []string{
-	"allow-plaintext", "client-cert-allowed-cn", "etcd-cafile", "etcd-certfile", "etcd-keyfile", "hide-compacted-revisions", "history-retention", "memory-budget",
-	"hold-cluster-version",
-	"assume-no-disk-snapshots",
+	"allow-plaintext", "assume-no-disk-snapshots", "client-cert-allowed-cn", "etcd-cafile", "etcd-certfile",
+	"etcd-keyfile", "etcd-password-file", "etcd-user", "hide-compacted-revisions", "history-retention",
+	"hold-cluster-version", "leader-priority", "memory-budget", "shed-clients",
 }
 
 // flagNamesOfKeys turns the path of a key in etcd's configuration file into the name of its flag.

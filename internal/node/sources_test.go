@@ -109,3 +109,16 @@ func TestAccessRestrictionTakesEffectOrPreventsStart(t *testing.T) {
 		})
 	}
 }
+
+func TestConfigFileKeepsFlagsThatEtcdLacks(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "etcd.yaml")
+	require.NoError(t, os.WriteFile(path, []byte("name: first\n"), 0o600))
+	_, flags, err := parseArguments("--config-file", path,
+		"--leader-priority=3", "--shed-clients=false", "--etcd-user=root", "--etcd-password-file=password")
+	require.NoError(t, err)
+	for name, expected := range map[string]string{
+		"leader-priority": "3", "shed-clients": "false", "etcd-user": "root", "etcd-password-file": "password",
+	} {
+		require.Equal(t, expected, flags.Lookup(name).Value.String(), name)
+	}
+}
