@@ -48,6 +48,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [cluster-version](cluster-version.md): Changing commands and formats in a rolling upgrade.
 - [unattended-recovery](unattended-recovery.md): Recovery after a power loss without a ritual.
 - [large-values](large-values.md): Large incompressible values.
+- [pod-churn](pod-churn.md): The store under real API servers.
 - [large-cluster-across-machines](large-cluster-across-machines.md): The large control plane across machines.
 - [proposal-intake](proposal-intake.md): Many small writes.
 - [cache-misses](cache-misses.md): Huge pages and prefetches on the path of a write.

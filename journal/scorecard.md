@@ -7,6 +7,22 @@ Each target with its runs. A target counts as met only if every run meets it. Al
 
 The steps are short, and fixes landed between the runs, so no build has every figure.
 
+## The storm at `bc8e9c0`, against `c534272` and etcd
+
+One quiet 32-core host, five members, 2 million objects, steps of 8 s, alternating. Steal time was at most 2.3%, apart from 4.8% in the first step
+of `c534272` at 64,000/s. etcd has 200,000 objects. A figure with ‡ had refusals.
+
+| Writes/s | etcd 3.7.4 | `c534272` | `bc8e9c0` |
+|--:|---|---|---|
+| 8,000 | 1,999‡, 2,163‡, 52 | 6.7, 6.4, 5.0 | 5.5, 5.4, 4.7 |
+| 40,000 | | 18.9, 17.9, 14.1 | 15.9, 13.8, 12.8 |
+| 56,000 | | 66, 107, 129 | 57, 139, 27 |
+| 64,000 | | 303‡, 295‡, 172‡ | 113‡, 176, 39 |
+| Highest rate held | None | 40,000, 40,000, 40,000 | 40,000, 40,000, 64,000 |
+
+So the 64,000/s of the next section, from another host of the same type, held in only one of these runs.
+T26, and T29 across machines, are **missed**: see [those runs](large-cluster-across-machines.md). [pod-churn](pod-churn.md) has real API servers.
+
 ## The main job with huge pages and prefetches
 
 One 32-core host, five members, the same generator, three alternating runs. "Before" is `b640e8f8`, and "after" adds [the changes](cache-misses.md) from `856cf48d` to `9483e37c`, which landed as `299920cb`. Steps last 4 to 8 s. A figure with † had 5 to 15% of steal time, and one with ‡ refused writes.
