@@ -7,6 +7,7 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | Elections | One member vanished without a log line, once. Its process id may have been killed by another harness |
 | | Another exited once after a harness had rewritten its clock function in memory, and its log was deleted. 354 replays of those faults and 6,000 clock steps did not repeat it |
 | Membership | An id that was adopted from a pending list may be refused by a peer whose checkpoint precedes that change, after a power loss during `member update` |
+| | Simulation seed 30404 fails at `bc8e9c0` with "member 4 is down or has no identity". That member's removal is lost with the members that an attestation gives up, and the checker then expects it to run. Whether it should is undecided |
 | Log | A kill inside a header or marker that spans two pages may still leave the log unverified |
 | | A cluster that has just grown from one voter has a sole voter's checkpoint for about 2 s, in which log damage would prevent the start although peers have the data |
 | Snapshots | A source that stalls but remains the leader may still delay a fetch by about 51 s |

@@ -113,8 +113,10 @@ func TestAccessRestrictionTakesEffectOrPreventsStart(t *testing.T) {
 func TestConfigFileKeepsFlagsThatEtcdLacks(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "etcd.yaml")
 	require.NoError(t, os.WriteFile(path, []byte("name: first\n"), 0o600))
-	_, flags, err := parseArguments("--config-file", path,
+	config, flags, err := parseArguments("--config-file", path,
 		"--leader-priority=3", "--shed-clients=false", "--etcd-user=root", "--etcd-password-file=password")
+	require.NoError(t, err)
+	_, err = config.ApplyConfigFile(flags)
 	require.NoError(t, err)
 	for name, expected := range map[string]string{
 		"leader-priority": "3", "shed-clients": "false", "etcd-user": "root", "etcd-password-file": "password",
