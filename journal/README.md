@@ -25,11 +25,18 @@ Each entry records a design decision: the problem, the options with their measur
 - [archive-reads-and-operations-check](archive-reads-and-operations-check.md): An independent test of reads from the archive, and of fleet operations.
 - [access-check](access-check.md): An independent check of permissions and history reads.
 - [incarnation-and-relay-check](incarnation-and-relay-check.md): An independent test of incarnations, withdrawn revisions and the relay.
+- [release-check](release-check.md): An independent check of every promise under faults, wrong clocks and overload.
+- [upgrade-check](upgrade-check.md): An independent check of the upgrade from c534272, of earlier formats, and of deadlines and tokens.
+- [rewind-check](rewind-check.md): An independent check of the rewind planner, its oracle and the expected failures.
+- [archive-loader-and-proxy-check](archive-loader-and-proxy-check.md): An independent check of restores from the archive, and of shared pages and turns on a proxy.
+- [soak](soak.md): Memory, disk and latency over two hours with faults.
+- [fuzzing](fuzzing.md): What a run of every fuzzer found.
 
 ## Replication and membership
 
 - [held-cluster-version](held-cluster-version.md): A reversible upgrade, protobuf state and the command header.
 - [write-path](write-path.md): The roofline of a write, and each tuning step.
+- [where-the-time-goes](where-the-time-goes.md): Each stage of a delivery on one host, beside its limit.
 - [replication-cost](replication-cost.md): CPU time from a proposal to its commit.
 - [latency-across-machines](latency-across-machines.md): Where delivery latency arises between machines.
 - [garbage-collection](garbage-collection.md): Mark phases and needless compression in the tail across machines.
@@ -50,12 +57,14 @@ Each entry records a design decision: the problem, the options with their measur
 - [large-values](large-values.md): Large incompressible values.
 - [pod-churn](pod-churn.md): The store under real API servers.
 - [large-cluster-across-machines](large-cluster-across-machines.md): The large control plane across machines.
+- [where-the-time-goes-across-machines](where-the-time-goes-across-machines.md): Each phase on up to 305 machines, beside its hardware limit.
 - [proposal-intake](proposal-intake.md): Many small writes.
 - [cache-misses](cache-misses.md): Huge pages and prefetches on the path of a write.
 - [huge-pages-test](huge-pages-test.md): An independent test of those changes.
 - [shedding-clients](shedding-clients.md): Moving clients off a slow member.
 - [shedding-check](shedding-check.md): What an independent tester tried on shedding.
 - [slow-members](slow-members.md): Judging slow members.
+- [equally-slow-members](equally-slow-members.md): Keeping the leader when every member is as slow.
 - [write-path-check](write-path-check.md): An independent check of the write path under faults.
 
 ## State machine
@@ -122,6 +131,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [access-control](access-control.md): Checks of client and peer certificates.
 - [etcd-behaviour](etcd-behaviour.md): etcd's flags, gateway and monitoring, and hidden revisions.
 - [archive](archive.md): The archive: a base, then events, and tables of both by key.
+- [archive-restore](archive-restore.md): Where a restore from the archive spends its time, its parallel loader, and the undelete of a Namespace.
 - [fleet-tools](fleet-tools.md): Releases, `revctl doctor` and `revctl kubeadm`.
 - [kubectl-rewind](kubectl-rewind.md): Rewinding with namespaced RBAC, on a filtered view of the store.
 - [kubectl-rewind-check](kubectl-rewind-check.md): What an independent tester tried on it.

@@ -114,7 +114,7 @@ The replay gained from preparing keys two chunks ahead, as a member does, and fr
 were measured only together. An hour at 8,000/s takes about 70 s by extrapolation, and the member's first start about 13 s more,
 since the replayed records have no index file. The one writer spends about a fifth of its time on cache misses in the index, and a
 third on hot keys whose preparation is outdated. So 30 s needs several writers. Frequent bases that share their files
-would exceed the limit on uploads.
+would exceed the limit on uploads. [archive-restore](archive-restore.md) has the later loader, and the current figures.
 
 ## Wrong guesses
 

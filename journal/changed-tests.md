@@ -105,6 +105,7 @@ These tests named mechanisms that [no longer exist](relay.md). `test/leases` cov
 
 `TestSmallWritesBypassLargeOnesOfTheSameClient` required that fewer small writes than the window are *admitted* beside a
 flood of large ones. Further ones [now wait](large-values.md#small-writes), so it requires that fewer are *sent*.
+An [independent check](release-check.md) found that this had left their number unbounded; it now also requires at most twice the queue's limit.
 `TestProbeLayout` has the 8 bytes of the commit index.
 
 `testStuckOwner` failed once in its setup, before any call of revctl: the garbage collector kept a Secret through the foreground deletion of its owner. The reference
@@ -122,3 +123,61 @@ The expected failure `TestKeyWhoseDeletionIsWithdrawnCanBeCopied` is now `TestCo
 ## Huge pages
 
 `TestLaterAllocationsHaveHugePageAdviceWithoutResidentMemory` is skipped where [mapped memory is limited](bugs/start-under-mapping-limit.md). Its assertions are the same.
+
+## One deadline
+
+The fake member of `TestMovedLinearizableReadKeepsItsTimeout` and `TestRangeStreamMovedAfterItsCountKeepsItsTimeout` now subtracts the
+[elapsed time](relay.md#deadlines), as a real one does. Both still require exactly 7 s. `TestOnlyProxyWithBacklogReachesLeaderWithoutBarrier` is
+deleted with the function that it tested.
+
+## Floods and large revisions on a proxy
+
+The expected failure `TestScansOfOneClientLeaveCallSlotsForOthers` showed that one client can hold all slots of a proxy, which is still so and now harmless.
+`TestExpensiveWriteOvertakesTheFloodOfAnotherClientOfItsProxy` replaces it, and checks the order on the member. `TestOmittedRevisionIsReadOnceForAllWatchers` now fails where it skipped.
+
+## The rewind oracle
+
+The five earlier seeds of `TestOpenViolations` are in `TestFormerlyWrongPlans`, and it has five new ones. `TestOracleDetectsEditedPlans` covers the first two rows.
+
+| Change | Direction | Reason, and a seed that shows it |
+|---|---|---|
+| An unbound claim is required like other data. Only a directly deleted one of a replica may be omitted | Stricter | It counted as lost storage. The exception held no data (racing 1236) |
+| Each conflict needs an obstacle of its own object, or a refused Namespace, CRD, owner of those, terminating ancestor or replica's claim. That now also holds beside choices | Stricter | One obstacle anywhere justified all. It still applies only once the controllers are idle |
+| The refusal of a prune needs a dependent that must survive: older, changed, not rebuilt, or with a third-party finalizer | Stricter | Any dependent justified it |
+| A choice about a live object must offer its update. As for deleted objects, a revision between two offered ones counts | Stricter | `--exclude` was always accepted (concurrent-incident 22000490) |
+| A live object's update is not required if `--include` names another object for its key | Relaxed | No plan could satisfy both (incident 9001944) |
+| A reference that was dropped and added again counts as a root of the cascade | Corrected | It took a replacement for an original (racing 8027372) |
+| A twin may also have a controller remove a reference to a deleted owner, in place of a user | Relaxed | The bytes are identical, and must still be (concurrent-incident 21016198) |
+| An included object may be created, whatever its cause | Relaxed | A twin repeats the answers of the other intent (concurrent-incident 22006228) |
+| A restore into a cascade may write the earlier, ownerless value without the later owner | Relaxed | Rule 2 selects that value (racing 21015145). [Narrowed](rewind-check.md) to a plan that writes it |
+| A terminating claim of an added replica may be kept, as a deleted one may be recreated | Relaxed | Rule 3 with `--cancel-deletion` (concurrent-incident 21045190) |
+| A choice need not offer an absent object whose name a terminating one has | Relaxed | No answer could write it (concurrent-incident 22030851) |
+| With `--keep-outcome`, a completed Job is no interrupted run | Relaxed | That flag says so (concurrent-incident 22044987) |
+| The undo of an undelete reverts no revival if one command had deleted the object just after its parent | Corrected | The oracle had permitted that undelete, after `kubectl delete all` (incident 23036870) |
+| A stale operator's adoption after the plan also excuses a deletion if an orphaning came in between. So does a later scale-down for the claim's volume | Relaxed | No plan foresees these (racing 5013595, 6087734, 8022048) |
+| The late success of an earlier incarnation's Pod counts toward a Job's completion before its TTL | Relaxed | An earlier `--keep-outcome` had counted it (racing 6042137) |
+| Only children that were removed before the plan must be listed | Corrected | It demanded one that was created afterwards (concurrent-incident 21008290) |
+
+The subtest "leased key beside objects" of `TestKeysDeletedInWithdrawnRevisionsAreRecreated` was an expected failure. It now requires the key and its lease.
+
+## A removal that an attestation gives up
+
+Simulation seed 30404 removed a member, which exited. All copies of that removal were then rolled back or attested as lost, so the cluster listed the
+member again, recorded it as absent, and served. The checker expected it to run. But it was unreachable at the attestation, which states that it never
+returns, so the checker now counts it as lost. Without an attestation, a lost removal still fails. `TestScenarioRemovalIsLostWithAttestedMembers` scripts it.
+
+## Four reproductions of earlier bugs
+
+These scripts are outside the repository, and stop in their setup because of a deliberate change that CHANGELOG.md lists. An independent model tester
+adapted copies, which pass. No verdict of a script changed.
+
+| Script | Change of the product | Adapted copy |
+|---|---|---|
+| `rescue-omits-applied-writes-on-full-disk`, `old-survivor-blocks-new-cluster` | [Fewer voters need an explicit choice](bugs/restore-with-kubeadm-flags.md) | Restores with `--voters` |
+| `retired-copy-stays-on-lagging-proxy` | A proxy unlinks its files, so that a killed one leaves no value | Also scans the open and mapped files of the process. It still has to find the value before the purge |
+| `migration/random-faults` | A cutover ends etcd's quorum, so that etcd confirms no renewal | Reads etcd's last revision with serializable reads. That must still equal the revision of the cutover |
+
+## Stage counts within a step
+
+`TestStagesAreReportedForEachMember` required equal counts of `admit` and `apply` within one step, and had 76 and 78 on two cores. The members' metrics are read while writes are in flight, so the test was wrong.
+It now requires the same equality of the members' counts once no command is in flight, and that the step's counts do not exceed those.

@@ -34,5 +34,5 @@ A member that has fallen behind forwards all its clients' calls on one connectio
 ## Limits
 
 - A write still waits for what is in the log: a window and the expensive writes of each member.
-- A proxy is an ordinary client upstream, so its clients share one turn there.
+- A proxy is an ordinary client upstream, so its clients [share one turn](bugs/proxy-client-starves-expensive-calls.md) there.
 - A client that opens many connections gets as many turns.

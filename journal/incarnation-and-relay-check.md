@@ -16,8 +16,8 @@ No run lost an acknowledged write, reused a revision in a read or a watch, or re
 | `revbench faults`, seeds 1 to 11: with and without proxies, encrypted values, slow links, mixed builds, one under the race detector | 11 of 60 s, 178 faults | All passed, after [its partitions were repaired](bugs/relayed-partition-has-no-effect.md) |
 
 After the fix, none of 128 leases of 10 s was lost by clients with a password and two endpoints, but 21 of 3 s and 6 of 5 s were. Two of three
-runs in which twelve more clients kept logging in at the member that was cut off lost one of four leases of 10 s each. The cause is not
-established; the queue for password hashes is the likeliest.
+runs in which twelve more clients kept logging in at the member that was cut off lost one of four leases of 10 s each. The queue for password
+hashes was suspected, but the [cause](bugs/password-client-repeats-its-endpoint.md#second-round) was the random choice of the endpoint.
 
 The rewritten tests of the relay and `TestRescueHoldsLastAcknowledgedWrite` keep their cases, apart from the forwarded heartbeats, which
 have a test again. Five more were only renamed. The diffs of prefetches, hash tags, streamed ranges and the refusal of unsent writes

@@ -7,20 +7,18 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | Elections | One member vanished without a log line, once. Its process id may have been killed by another harness |
 | | Another exited once after a harness had rewritten its clock function in memory, and its log was deleted. 354 replays of those faults and 6,000 clock steps did not repeat it |
 | Membership | An id that was adopted from a pending list may be refused by a peer whose checkpoint precedes that change, after a power loss during `member update` |
-| | Simulation seed 30404 fails at `bc8e9c0` with "member 4 is down or has no identity". That member's removal is lost with the members that an attestation gives up, and the checker then expects it to run. Whether it should is undecided |
 | Log | A kill inside a header or marker that spans two pages may still leave the log unverified |
 | | A cluster that has just grown from one voter has a sole voter's checkpoint for about 2 s, in which log damage would prevent the start although peers have the data |
 | Snapshots | A source that stalls but remains the leader may still delay a fetch by about 51 s |
-| | `finishFetch` drops the storage for a snapshot that does not fit, even if the member has meanwhile caught up |
 | | A snapshot lacks the [membership changes](bugs/snapshot-restores-earlier-membership.md) made during its transfer. A fetch may wait if no source can write a checkpoint after the last change |
+| Expiry | On six cores of a busy host, the p99 at 8,000 writes/s was two to four times higher in the second hour of [the soak](soak.md) than in the first |
 | Rewinds | After 2 million unrelated writes, one dry run of a Namespace's undelete took 9.6 s instead of 2.5 s, probably in `readMissingReferences` |
 | | A second rewind may miss data whose owner in between has no CRD, an operator's ownerless claims, or data that the undo deleted before its owner |
 | | `listRedeletedKeys` may scan the whole window for a cluster-scoped owner. A Secret that was undeleted by name may be omitted after a further restore and undo |
 | | An index that an eviction really failed after a replaced Pod may be resumed. A concurrent scale-up may make a claim seem deleted |
 | | Below cluster version 3, the undo of a restore that overwrote a leased key is refused. `--from-backup` sometimes reported a leased key as a conflict instead of skipping it |
-| Configuration | etcd accepts a key such as `Data-Dir`, for which revstore only warns. So it does for a TLS section that is both misspelled and malformed |
 | Time | A member that stopped while ahead still counts for one election timeout. On a slow link, a leader that is up to 3 s ahead is trusted, which may make right clocks seem to be behind the log |
-| Backup | A rescue that fails because its copy precedes a cutover leaves its file, which `snapshot status` accepts and `snapshot restore` refuses |
+| Overload | On 10 shared cores, `462516e8` completed [5 to 7% fewer writes](scorecard.md#slow-and-distant-members) than `cab6a331` in three pairs of three, with 4 to 7% more CPU per write on the members. Two pairs on other cores had equal rates, and 9% more writes. It was not profiled or bisected |
 | Proxy | At `33f915e`, streams through proxies were 35 to 50 s behind after a power loss, and a member with an old disk took 35 s to become ready. Neither was profiled |
 | | On an overloaded host, 2,500 watches on one stream took 30 s through a proxy, and under 10 s on a member |
 
@@ -43,3 +41,4 @@ Almost every tester of a fix has found a further bug, often a regression of that
 | An undelete without keys waits for 5 minutes if the deleted object blocks the garbage collector | It does, without output. It then fails without restoring anything and names `--encryption-config`, with which it succeeds |
 | `writeGatewayError` hides an unknown outcome behind the refusal of a body | A unary body is read completely before its call, and a refused one is never sent: `TestGatewayRefusesBodyOnlyBeforeItsWriteIsProposed` |
 | A proxy of `b848b8a` never leaves a member that cannot send | That is a [fixed bug](bugs/proxy-stays-on-member-that-cannot-serve.md) of that release. Its put timed out, and a current proxy changed its member |
+| A member lets a current stream fall behind the window in a long overload | That [recurred only with a generator that lacked processors](scorecard.md#slow-and-distant-members), whose sockets held megabytes unread, and on `cab6a331` too. Overloaded members alone kept 500 streams current for 90 s. The sockets of the original three runs were not inspected |

@@ -66,8 +66,25 @@ proxy of c534272 from its own probe.
 
 ## Deadlines
 
-Only renewals have a deadline from the first hop: 7 s, or four round trips. A forwarded read or write keeps the rules of `upstream`,
-because a large response on a slow link can rightly take longer, and tests require that.
+A client's own gRPC deadline always reached every hop. The servers' 7 s did not: each proxy started them again for its call slot, its
+barrier and a batched write, and the member once more. Through three proxies, with all disks stalled, in virtual time:
+
+| The first proxy waits for | Before | Now |
+|---|--:|--:|
+| A session, for 1.5 s (grant, batched write, unary write) | 8.6 s | 7 s |
+| One of its 512 call slots | 10.0 s | 7 s |
+
+A batch of renewals has a gRPC deadline: 7 s, or four round trips. That cannot serve the other calls, because it also ends a large response on a
+slow link. So package `deadline` passes on the time that has elapsed, and each server subtracts it from its waits for a slot, a barrier and
+a commit. The gateway's repetitions and the wait for a cutover count too. It replaces the timer that guessed from the first hop whether a moved
+read was late for lack of a quorum. The value is omitted below 100 ms, so the usual write stays on the path without a goroutine.
+
+The first version gave every wait at least 1 s. A read that moved at 6.6 s then failed at 7.6 s, which the existing tests refused. Now only a wait that
+*starts* after the deadline gets 2 s, so that a list which was queued behind slow responses can still succeed.
+A wait in a queue ends 2 s before the deadline. Otherwise every call that leaves a saturated queue would time out, with an unknown outcome.
+
+Outside the deadline: the time on a link, a wait for memory while its queue progresses, up to 2 s for a first session, the rest of a `RangeStream` (its
+keys restart the deadline, as does [a response](bugs/repeated-list-has-no-time-for-barrier.md) to a read that is repeated), locks and archive reads, which block by design, and etcd and servers of c534272, which apply their own 7 s.
 
 ## Read ordering
 

@@ -53,14 +53,39 @@ are not analyzed (9024385, 9026083). The open sequential and racing plans of the
 The goal is still not met: each run of 100,000 racing histories finds 2 to 9 new ones. Eleven of the histories that these runs left open
 [have been fixed since](bugs/rewind-plans-under-races.md). After these fixes, 21,000 new histories of each of the sequential, racing and both incident scenarios
 (5,000 from seed 11,000,000, and 16,000 from 12,000,000) and 5,000 stuck deletions had 4 violations without a twin. All are of the second row's kind
-(incident 12008946, 12011544, 12014478, 12015448), and the earlier planner has them too. `TestOpenViolations` keeps the first three rows.
+(incident 12008946, 12011544, 12014478, 12015448), and the earlier planner has them too. All histories that were open then have since been
+[fixed](bugs/rewind-plans-under-races.md), or were [errors of the oracle](changed-tests.md#the-rewind-oracle).
 
-| Open | Scenario and seed |
+### With strict checks
+
+Unbound claims are now required, and each conflict needs its own cause. The first showed no defect of the planner, and the second two needless conflicts.
+Each row below had new seeds, and the planner and the oracle were corrected after each. A cell has the violations without a twin, of the histories.
+
+| First seed | Sequential | Incident | Racing | Concurrent incident |
+|---|---|---|---|---|
+| 21,000,000 | 0 of 50,000 | 0 of 50,000 | 4 of 50,000 | 4 of 50,000 |
+| 22,000,000 | | 1 of 50,000 | 1 of 50,000 | 5 of 50,000 |
+| 23,000,000 | 0 of 60,000 | 1 of 60,000 | | 3 of 60,000 |
+| 24,000,000 | | 0 of 60,000 | 1 of 60,000 | |
+| 25,000,000 | | 0 of 60,000 | | 0 of 60,000 |
+| 30,000,000 | 0 of 200,000 | 1 of 100,000 | 0 of 50,000 | 1 of 50,000 |
+| 31,000,000 | 1 of 200,000 | 0 of 100,000 | 1 of 50,000 | 1 of 50,000 |
+| 32,000,000 | 1 of 200,000 | 0 of 50,000 | 0 of 30,000 | 0 of 30,000 |
+| 33,000,000 | 7 of 200,000 | | 1 of 15,000 | 0 of 15,000 |
+| 34,000,000, the final planner | 0 of 60,000 | 0 of 10,000 | 0 of 10,000 | 0 of 10,000 |
+
+About 2% of the histories with races have a wrong plan with a twin. **The goal of no wrong plan in 200,000 histories without races is not met.** One run met
+it, but 9 of the 970,000 sequential histories had a violation, so that was chance. The row with 7 looked like a regression, but the planner and the oracle
+from before all these changes fail on the same eight seeds. Three were then fixed, and `TestOpenViolations` keeps the others.
+
+| Open | Seeds |
 |---|---|
-| A Secret that a user had recreated without its owner, and that a stale operator adopted again, is recreated without that owner. Its first version has no reference, and requiring the later owner would omit data | racing 5074408 |
-| With `--overwrite-recreated`, a `name` choice between a selected live object and a deleted child has no revision. Offering both revisions was tried and reverted: the oracle requires the child, and then still requires the live object's content under the same key, so it accepts no answer | incident 9001944, 9028990; concurrent-incident 9019889 |
-| The oracle's: it requires a replacement instead of the original, because a reference that was dropped and added again no longer counts as a root of the replacement's cascade | racing 8027372 |
-| Probably the oracle's: an ancestor is adopted by a stale operator, or a claim is scaled down, after the plan. A Job had completed with a waived result | racing 5013595, 6087734, 8022048; 6042137 |
+| Data that a finalizer deleted is omitted. Not analyzed | 33087624 |
+| A UID that the garbage collector has cached as absent is kept or referred to. Not analyzed | 33026931, 33107619 |
+| Probably the oracle's: `kubectl delete all` deleted a StatefulSet just after its owner, and the plan takes that for the original of its replacement | 33051023 |
+| A Secret gets the value that a finalizer wrote. Not analyzed | racing 33013121 |
+
+### Earlier progress
 
 The violations in histories without races fell from 78 of 300 to 253 of 6,000 by corrections of the oracle alone. Fixes on
 both sides then gave 68 of 6,000, 42 of 30,000, 10 of 50,000 and 3 of 30,000. About 50 findings were the planner's;

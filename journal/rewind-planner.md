@@ -54,6 +54,20 @@ The first version was measured in a noisier session, in which c534272 took 1,187
 Rule 7 had added a list of the whole window. Three changes, measured only together, removed that cost: the list covers only the lifetimes of the deleted objects
 and ends where the list of the cascade begins, a long list is split into four concurrent parts by revision, and a version that two reads return no longer rebuilds the graph.
 
+### The plan alone
+
+`revctl undelete ns/team-0 --dry-run` for 10,000 objects, as programs of c534272 and of today, against one member of today with the benchmark's 500,000 objects.
+The host was busy (a load of 60 to 80 on 32 cores), so the CPU times are the better figures. Each run is the mean of ten commands, in milliseconds, and the programs alternated.
+
+| Run | Wall, c534272 | Wall, now | CPU of revctl, c534272 | Now | CPU of the member, c534272 | Now |
+|---|---|---|---|---|---|---|
+| 1 | 1,634 | 1,428 | 1,676 | 1,277 | 731 | 443 |
+| 2 | 1,566 | 1,194 | 1,737 | 1,357 | 756 | 464 |
+| 3 | 1,101 | 1,002 | 1,857 | 1,316 | 787 | 447 |
+| 4 | 1,178 | 1,213 | 1,816 | 1,280 | 760 | 442 |
+
+`PlanNamespaceUndelete` in `BenchmarkLargeStore` is the same command.
+
 ### The scope of a Namespace
 
 The plan for a Namespace listed every later change in the cluster, because a Namespace can own any object. It now lists the cluster's deletions, and the

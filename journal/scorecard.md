@@ -7,6 +7,72 @@ Each target with its runs. A target counts as met only if every run meets it. Al
 
 The steps are short, and fixes landed between the runs, so no build has every figure.
 
+## Every target at the release
+
+"Final" is `8e08a712`, or `462516e8` for T5 and T8 to T12; the two differ in the dictionary cache and the rewind planner. Other figures are the latest ones in the sections below.
+
+| # | Result | Runs |
+|---|---|---|
+| T1 | 10 ms met; a tenth of etcd's **missed** | Final: 5.0, 4.7, 4.2. etcd, with a tenth of the objects: 8 to 9 times as much |
+| T2 | Met | Final: 64,000/s in all three runs. etcd: 8,000/s at best |
+| T3 | Mixed met; encrypted **missed**, with 19% of steal time | Final, one run each, with a window of 25 s: 8.1, worst second 21; 143, worst second 229 |
+| T4 | Met at `b3ebbf4e` | Not rerun |
+| T5 | One watcher and 500 stalled ones met; 50 lagging ones **missed** in one run | Final: 3.9, 4.3, 4.2 s. Write p99 1.4, 1.0, 1.3 times; 1.7, 2.9, 1.5 times; at most 25 MB more. `c534272`: over 8 (on a contended host), 4.1, 4.7 s; 3.9, 1.3, 1.2 times; 3.5, 2.4, 3.4 times |
+| T6 | Met at `7793388` | Not rerun. [The soak](soak.md) had 4.3 GiB for an hour at 2,600/s |
+| T7 | **Missed** | The soak: flat, but up to 1,054 MiB |
+| T8 | An empty member met | Final: 2.7, 2.7, 2.5 s; write p99 1.9, 1.4, 1.9 times. A late return was not rerun |
+| T9 | Met | Final: 0.72, 0.80, 0.71 s |
+| T10 | Met | Final: kill 35, 31, 83 ms; pause 405, 406, 404; stop 2, 3, 3. No error on a survivor |
+| T11 | **Missed** in one run | Final: current 10.4, 9.7, 9.6 s; past 10.4, 9.4, 9.8. etcd not rerun |
+| T12 | Met | Final: at most 5.9, 6.4 and 6.1 ms; 0.21, 0.20, 0.19 s |
+| T13 | **Missed** | 61 to 82 over 5 minutes, with steal time |
+| T14 to T24 | As in the last two sections | Not rerun |
+| T25 | Plain met; encrypted **missed** | Final, 32 s: 13.8, 14.3, 14.3; worst second 28, 18, 20. Encrypted is bound by the shared disk |
+| T26 | **Missed** | Plain: 639 at 29,000/s. Encrypted: 13,631 at 12,000/s |
+| T27 | Restart met; transfer and rewinds **missed**; memory **missed** across machines | 2.8 GB with 10 million objects at the full rate |
+| T28, T34 | See [consistent-lists](consistent-lists.md) and [lease-checkpoints](lease-checkpoints.md) | Not rerun |
+| T29 | One host met; across machines **missed** | Final, 150,000/s: 18, 19, 26. Across machines 100,000/s |
+| T30 | **Missed** | Final, 80,000/s: 180‡, 113, 217‡. Through proxies at 40,000/s: 46 to 672 |
+| T31 | Long windows met; short ones **missed** | Not rerun |
+| T32 | Met at `e705a155` | Not rerun |
+| T33 | **Missed** in one run | Not rerun |
+| T35, T37 | **Missed** in some runs | |
+| T36 | Met | |
+| T38 | **Not shown** for 5 minutes | |
+
+## The storm at `8e08a712`, against `c534272`, etcd and the baseline
+
+One quiet 32-core host after a warm-up run, five members, 2 million objects, steps of 8, 8, 6 and 4 s, alternating. Steal time was at most 2.1%. etcd has 200,000 objects and steps of 5 s. A figure with ‡ had refusals.
+
+| Writes/s | etcd 3.7.4 | `c534272` | `8e08a712` |
+|--:|---|---|---|
+| 2,000 | 10.2, 9.7, 10.2 | | |
+| 4,000 | 15.4, 12.8, 12.3 | | |
+| 8,000 | 40, 43, 37 | 5.4, 4.4, 4.7 | 5.0, 4.7, 4.2 |
+| 40,000 | | 13.6, 12.3, 12.5 | 11.8, 11.0, 10.8 |
+| 64,000 | | 80, 36, 53 | 32, 33, 38 |
+| 80,000 | | 360‡, 221‡, 492‡ | 180‡, 113, 217‡ |
+
+Two single runs followed on another host. The baseline `18e7407` had 147 at 8,000/s and 573 at 16,000/s, with 20 to 27% of steal time, so they overstate the gain.
+etcd, started at 8,000/s without the lower steps, completed 6,600 to 7,600 writes/s with a p99 of over 10 s. It is near its capacity there, which explains its 37 to 11,534 ms in different runs.
+
+## Across machines at `cd7adc3d` and `348290d0`
+
+[The entry](where-the-time-goes-across-machines.md) has every step, and the limits. In most seconds, a member or a large client had over 40% of steal time.
+
+| # | Load | Target | `c534272` | New | Result |
+|---|---|---|---|---|---|
+| T13 | The storm from 300 machines at 8,000/s, through proxies | 25 for 30 minutes | 42, 59, 88 | 59, 98, 84 for 20 s; 61 to 82 in each of five minutes | **Missed**; 30 minutes and the stretch were not run |
+| | Directly. etcd: 2,753, 3,146 and 23,069, with refusals | | 20, 57, 45 | 16, 74, 39 | |
+| T30 | Through proxies at 40,000/s | 50 | 107, 104, 160 | 88, 672, 46 | **Missed** in two runs. At 32,000/s: 35, 65, 30 |
+| T26 | large-cluster, 2 million objects, 29,000/s | 50 | | 25,166 directly, with 21% refused. Through proxies, 13,631 at 12,000/s for 5 minutes | **Missed** |
+| | Plain, 10 million objects, 29,000/s for 5 minutes, through proxies | 50 at twice the rate | | 639, with 0.05% failed; 30,800/s complete of twice the rate | **Missed** |
+| | The slowest Node Lease write in the minute of that run's kill | 250 | | 431 | **Missed** |
+| T27 | Anonymous memory in the plain runs, after an overload | 2.5 GB | | 1.9 to 2.8 GB | **Missed** |
+| T29 | heartbeats on five 8-core machines | 250,000/s | | 100,000/s held through proxies, 50,000/s with gzip; at most 194,100/s complete | **Missed** |
+
+The rows from T26 on are single runs.
+
 ## The storm at `bc8e9c0`, against `c534272` and etcd
 
 One quiet 32-core host, five members, 2 million objects, steps of 8 s, alternating. Steal time was at most 2.3%, apart from 4.8% in the first step
@@ -21,7 +87,7 @@ of `c534272` at 64,000/s. etcd has 200,000 objects. A figure with ‡ had refusa
 | Highest rate held | None | 40,000, 40,000, 40,000 | 40,000, 40,000, 64,000 |
 
 So the 64,000/s of the next section, from another host of the same type, held in only one of these runs.
-T26, and T29 across machines, are **missed**: see [those runs](large-cluster-across-machines.md). [pod-churn](pod-churn.md) has real API servers.
+[pod-churn](pod-churn.md) has real API servers.
 
 ## The main job with huge pages and prefetches
 
@@ -42,7 +108,7 @@ One 32-core host, five members, the same generator, three alternating runs. "Bef
 | | The slowest of six lists, s | 2.8, 2.2, 2.0 | 2.0, 2.1, 2.0 | |
 | | The slowest of three restarts, s | 0.61, 0.77, 0.64 | 0.41, 0.48, 0.45 | |
 
-The third run after the changes had one slow second in heartbeats (63 ms) and one in large-cluster-plain (80 ms). The cause is unknown; a fault of a huge page is not ruled out. T3 and T5 to T12 were not rerun at full size.
+The third run after the changes had one slow second in heartbeats (63 ms) and one in large-cluster-plain (80 ms). [Later runs](where-the-time-goes.md#why-the-last-were-last) found two causes of such seconds. The fix of the second was not measured on a quiet host. T3 and T5 to T12 were not rerun at full size.
 
 Without those changes, at `b3ebbf4e`:
 
@@ -69,6 +135,12 @@ One 32-core host, five members, 2 million objects, steps of 8 s, the same genera
 T25 to T34 were measured on the commits that changed them, mostly on a busy host and in short runs: see [large-values](large-values.md),
 [proposal-intake](proposal-intake.md), [consistent-lists](consistent-lists.md), [cold-starts](cold-starts.md), [raw-files](raw-files.md),
 [history-reads](history-reads.md), [lease-checkpoints](lease-checkpoints.md) and [archive](archive.md).
+
+## The archive at `1fb6d1cd`
+
+With 2 million objects at 8,000 writes/s, a restore with an hour of changes takes 20.6, 25.7 and 30.0 s (target 30), the age is 1.03 s (3) and
+the archiver needs 424 MiB (512 MB). The p99 is **missed**: 5.8, 5.1 and 5.8 against 7.2, 4.7 and 4.9. So is the age in large-cluster, with
+7.3 s in one run. The uploads are computed as 1.48 times the history (1.5). [archive-restore](archive-restore.md) has the runs.
 
 ## Storage and recovery at `c0ab4ee0`, against `c534272`
 
@@ -109,45 +181,65 @@ On a quiet 32-core host, at `e705a155` and for T32 with the [load's queue](cold-
 ## Slow and distant members
 
 `revbench scenario slow-leader slow-followers --client clientv3 --workload storm-mixed --list-interval 0 --objects 50000
---resources 20 --streams 5 --connections 6 --rate 16000 --duration 3s`, five members. Write p99 in ms from 2 s after the
-fault's start, and in brackets that of those 2 s. Unless stated, nothing is refused, and reads and deliveries are as fast.
+--resources 20 --streams 5 --connections 6 --rate 16000 --duration 3s`, five members, `1fb6d1cd`. The 32-core host ran nothing
+else, but had **4 to 40% of steal time** in the first two runs, and up to 15% in the third. Write p99 in ms from 2 s after the
+fault's start, and in brackets that of those 2 s. Unless stated, nothing is refused, and reads and deliveries are within three times their healthy p99.
 
-On a quiet 32-core host, with one run of `c534272`:
+| # | Fault | Runs | Result |
+|---|---|---|---|
+| T35 | None | 86, 15, 10 | |
+| | The leader runs 50% | 688, 22, 14 (1,212, 76, 62) | **Missed** in the first run |
+| | 10% | 41, 24, 10 (369, 360, 369) | Met |
+| | 5 Mbit/s | 34, 25, 254 (1,147, 1,507 with 4,612 errors, 2,064) | **Missed** in the third run, and for delivery in the second: 38, 55, 754 |
+| | 20 Mbit/s | 21, 11, 16 (705, 705, 672) | Met |
+| | Stalls | 17, 24, 15 (655, 516, 590) | Met |
+| T36 | None | 66, 27, 10 | |
+| | Two followers run 50% | 74, 18, 10 (117, 68, 61) | Met |
+| | 10% | 78, 15, 11 (2,359, 475, 721) | Met |
+| | 5 Mbit/s | 58, 18, 9 (4,456, 2,818, 3,277) | Met. Delivery: 193, 80, 11 |
+| | 20 Mbit/s | 32, 21, 9 (705, 606, 885) | Met |
+| | Stalls | 22, 19, 12 (352, 434, 369) | Met |
+| T37 | 40 ms at 40,000/s: write and read medians, of 80 needed | No result, 109, 106; no result, 102, 98 | **Missed**. The first run was overloaded until its timeout, and the second had 32,065 errors. Without the delay, the write medians were 30 and 25 |
+| | `462516e8` on 20 cores without steal time, alternating with `cab6a331`, data in memory | Writes: 94, 107, 94, against 98, 104, 94 | No errors and no regression. **Missed** in the second run of each, and in the first of `cab6a331`. While other programs used those cores, a run was overloaded even before the delay |
 
-| # | Fault | `c534272` | `a5a2785` | Result |
-|---|---|---|---|---|
-| | None, in the leader's and in the followers' runs | 23; 8 | 9, 10, 9; 9, 9, 8 | |
-| T35 | The leader runs 10% | 623, reads 3,146, 22,068 refusals | 10, 12, 9 (336, 418, 287) | Met |
-| | 5 Mbit/s | 3,649, 48,074 refusals | 10, 10, 9 (1,442 with 4,400 refusals, 1,114, 5,243) | Met for writes and reads. Delivery **missed** in one run: 11, 10, 82 |
-| T36 | Two followers run 10% | 15, reads 2,687, 19,477 refusals | 11, 10, 9 (303, 1,212, 1,212) | Met |
-| | 5 Mbit/s | 3,867, 13,550 refusals | 10, 9, 8 (2,687, 3,342, 3,211) | Met |
-| T37 | 40 ms at 40,000/s: write and read medians, of 80 needed | 100; 121 | 96, 129, 92; 92, 115, 90 | **Missed** in one run, whose median without the delay was 36 |
+Consecutive faults now hit different followers, so each bracket of T36 is a reaction. At `a5a2785`, on a quieter host, 10% and
+5 Mbit/s had write p99s of 8 to 12 for both targets, one delivery p99 of 82, and T37's write medians were 96, 129 and 92. There, `c534272` had
+623 and 3,649 with a slow leader, 15 and 3,867 with slow followers, and 13,550 to 48,074 refusals.
 
-The other faults last ran at `84a907c`, before [the faster trial](shedding-clients.md#a-trial-on-a-starved-member), with both
-scenarios at once on 16 cores each. The first run had 16% steal time. The followers may still have been shedding when their
-link faults began.
+At peak load, 40,000 writes/s, one member ran 10% of the time, in one run each with at most 7% of steal time. The healthy write p99 was 36.
 
-| Fault | Leader | Two followers |
+| Member | Write, read and delivery p99 | The first 2 s |
 |---|---|---|
-| None | 655, 22, 39 | 311, 29, 31 |
-| Runs 50% | 188, 25, 27 (172, 96, 111) | 143, 22, 28 (147, 78, 98) |
-| 20 Mbit/s | 418, 30, 24 (803, 721, 786) | 360, 24, 23 (113, 27, 23) |
-| Stalls | 168, 27, 28 (1,343, 770, 606) | 40, 28, 24 (50, 33, 26) |
-| Runs 10%, then **missed** | 1,147, 22, 1,868 | 4,063, 3,408, 3,146, with refusals |
-| 5 Mbit/s, then **missed** | 401 with refusals, 24, 25 | 121 with refusals, 27, 27 |
+| The leader | 31, 26, 33 | 1,016, 868, 1,180, with 7,017 errors |
+| A follower | 40, 34, 45 | 1,999, 590, 573 |
 
-T37 had write medians of 109, 102 and 104 there. No slow fault was timed at peak load.
-
-T38 ran for 5 minutes on a busy host, with one processor for each member. No member shed its clients in any run. `c534272` was not rerun.
+T38 ran for about 5 minutes on a busy host, with one processor for each member. [The designs](equally-slow-members.md) have the simulation's
+figures, in which a member can shed when the stalls begin. With processes, none shed during the fault.
 
 | Fault | Changes of leader | Result |
 |---|---|---|
-| Three members are offered 40,000, 30,000 and 30,000 writes/s, and complete 9,700, 12,200 and 14,800 | 0, 0, 0 | Met. That host's capacity varied, so the 90% are **not shown** |
-| All five run 50%, at 500 writes/s | 0, in one run | Met |
-| All run 10% | About 7, in one run: transfers of a leader that lags | **Missed** |
-| All links stall | 3; at `46cc7c3` 1, 1, 2 | **Missed** in one run |
+| All five run 50%, at 500 writes/s, on an earlier build | 0, in one run | Met |
+| All run 10%, and are offered 1,500 writes/s | 1, 0, 1, in 4, 0 and 6 terms | Met |
+| All links stall, at 500 writes/s | 1, 1, 1 | Met |
+| Twice the capacity, for **only 75 to 85 s** | 0, 0, 0 | 144, 151 and 169% of the capacity completed. 5 minutes are **not shown** |
 
-## Across machines
+The overloads ran at once on the 32-core host, each with its generator on 10 cores: `revbench scenario overload --objects 100000 --rate 12000
+--duration 3s --overload-duration 300s --server-flag=--history-retention=1m`. The capacities were 15,000, 15,000 and 13,500, and
+21,600, 22,600 and 22,900 writes/s completed, in the mean of every fifth second. Each run ended unverified, because a watch stream fell
+behind that window of a minute and was canceled as compacted. Earlier, three members on a busy host had no election in three overloads of 5 minutes.
+
+Such a cancellation recurred only when the generator lacked processors, and also on `cab6a331`, so `c5b8d001` is not needed for it. Each pair below ran at once,
+with one generator program, `GOMAXPROCS=1` for five members, their data in memory, and 30,000 or 40,000 writes/s offered. No verified run had an election.
+
+| Cores, duration and window | Writes/s completed at `462516e8` | At `cab6a331` | Streams |
+|---|---|---|---|
+| 10 shared, 90 s, 1 minute | 18,883, 19,969, 19,838 | 19,968, 21,249, 21,315 | All verified, with delivery p99s below 1 s. **5 to 7% fewer writes** in each pair, [unexplained](leads.md) |
+| 5 shared, 50 s, 20 s | 13,442 | 12,359 | Verified, with delivery p99s below 1 s |
+| Members 3, generator 7, 45 s, 1 minute | 17,868 | 17,952 | Likewise |
+| Members 4, generator 1, 50 s, 20 s | No result | No result | On both, a stream on everything was canceled as compacted |
+| The same, 25 s, 1 minute, overlapped by another run | 15,071 | No result | The generator's sockets held 3 to 4 MB unread on both. The streams caught up at `462516e8`, and one was canceled at `cab6a331` |
+
+## Across machines at `3ebc7b3`
 
 `3ebc7b3`, with 300 client machines. The four columns of the first campaign each ran three times on the same members, with all three clusters running throughout. Rounds two and three alternated; the
 first round's direct, old and etcd runs came last. etcd had a tenth of the objects. The second campaign had other members, of which one lost up to 3 of its 8 cores to steal time in the first two runs.

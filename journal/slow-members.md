@@ -114,8 +114,9 @@ a follower's call needs 80 ms. The two changes were not timed apart: the first r
 
 ## Open
 
-- With equal narrow or stalling links, the simulation still has a member shed for some seconds in 2 of 48 seeds.
-- If the successor's links are narrow too, it leads for up to 10 minutes.
+- With equal narrow or stalling links, a member can shed for some seconds, and a narrow successor leads for up to 10 minutes: see
+  [equally-slow-members.md](equally-slow-members.md#open).
+- A write that a slow member has already sent waits until that member has applied it, since only apply yields its result.
 - The learned base round trip lasts up to 10 minutes, so a route that has become longer counts as a fault for that time.
 
 ## The parameters

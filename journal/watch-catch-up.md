@@ -299,3 +299,47 @@ So a resume still multiplies the write p99 by 3.1 and 2.04. A lower tolerance wo
 
 Fifty caches of 50,000 objects, 1.05 million revisions behind, were not current after 32 s. The generator used 17 cores for 1.3 million events a second, and its write p99 was 107 ms. The members had
 252 µs per write against 225 before. [A cache's cost per event](watch-batches.md#why-500-caches-do-not-keep-up) is the limit, so that case needs the clients on their own machines, where it has not run.
+
+## The start of 500 stalled watchers
+
+`revbench scenario catch-up --repeat 1 --duration 4s --catch-up-timeout 12s --backlog-rate 40000`, at full size on a quiet host, looked like a regression. Earlier runs had 1.1, 2.2 and 9.6 times the
+undisturbed p99. Eighteen smaller trials, with and without huge pages, had no spike and no `compact_stall`.
+
+| Write p99, ms | `c534272` | `cab6a331` |
+|---|---|---|
+| 500 stalled | 5.8, 5.8, 6.3 | 5.6, 7.9, 90 |
+| 50 lagging | 23, 11.3, 12.5 | 9.5, 19.5, 21 |
+
+One watcher once took 5.5 s at `cab6a331`.
+
+Under `perf record`, the 500 watchers cost the five members about 350 ms of CPU time, half of it in reads from storage, and the generator 115 ms. On a quiet host they connect within 40 to 70 ms, while the
+storm already uses half of the cores. A step of 2 to 4 s misses its p99 once writes are slow for 20 to 40 ms, so the result depends on what else happens in that burst. A throwaway build logged slow writes and
+syncs, pauses and collections of each process, and page faults.
+
+| Guess | Result |
+|---|---|
+| Linux grows a process's table of descriptors, which takes 13 to 40 ms here | Not the main cause. Three alternating runs at full size, two steps each: 4.7 to 10.8 ms, and 5.1 to 7.2 with the tables grown in advance. But `socket(2)` keeps its processor in Go, and one later step of 16.9 ms had the generator paused for 24 ms by it |
+| Slow syncs | None of 12 ms or more in any logged burst |
+| A distant cursor makes the feeds keep taken events, so the heap grows | A fix gained nothing (the third row below), and was dropped |
+| **The reads are exempt from the background share** | A read of 32 KiB has 8 events, fewer than are written meanwhile. So every read but the first was exempt, started at once, and was hardly shared, for a client that receives nothing |
+| **The generator collects garbage during the burst** | It did in most of the steps above 10 ms whose logs we saw. It now collects, and grows its table, before it opens the streams |
+
+The 90 ms did not recur in 12 steps at full size and 36 smaller ones. The two largest spikes, with writes of 82 and 141 ms, came at the start of the *lagging* step in the first run on a fresh virtual machine, with
+over 100 faults of huge pages and over 60,000 others in 400 ms. That suggests memory that the host had not backed yet, but we did not prove it.
+
+A second build switched variants between steps, in random order: 300,000 objects, six runs, 12 steps of 2 s (stalled) or 3.5 s (lagging) for each variant, the generator unchanged. The undisturbed p99 was 4.5 to 5.8 ms.
+
+| Step | Variant | Write p99, ms: median, range | Members' cores, median (7.0 undisturbed) |
+|---|---|---|--:|
+| Stalled | Before | 7.9, 6.0–16.9 | 7.3 |
+| | **The first eight reads are not exempt** | 6.2, 5.5–12.8 | 7.3 |
+| | And no retention for distant cursors | 6.9, 6.0–16.9 | 7.3 |
+| Lagging | Before | 10.0, 8.7–14.8 | 15.3 |
+| | Both changes above | 10.6, 9.0–56 | 15.2 |
+| | **And an exempt read waits up to 4 ms** | 8.3, 6.8–14.6 | 12.0 |
+
+The watchers of one shared read finish sending at slightly different times. The first to return started its exempt read at once, so the group split and each part decoded for itself. The short wait keeps it together,
+at a fraction of the code of the guaranteed slot. In the product, a watcher that is alone on its range, or 4,096 revisions short of its floor, does not wait, so the floor holds at any write rate.
+
+**The final code, `8a0116c1`, has not run at full size**, and the generator's change has no measurement of its own. So T5 is not shown to be met: the p99 was more than doubled in 4 of 24 stalled steps with the first
+change (4 of 12 without), and in 3 of 12 lagging steps with both (4 of 12 without). In the six runs at full size before these changes, one watcher took 3.9 to 4.4 s.

@@ -571,8 +571,10 @@ type Block struct {
 	LastKey   []byte `protobuf:"bytes,4,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	// The sorted, distinct low 16 bits of the XXH3 of each part of a key between two slashes.
 	ComponentHashes []uint32 `protobuf:"varint,5,rep,packed,name=component_hashes,json=componentHashes,proto3" json:"component_hashes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// True only if no event is a deletion.
+	HasOnlyPuts   bool `protobuf:"varint,6,opt,name=has_only_puts,json=hasOnlyPuts,proto3" json:"has_only_puts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Block) Reset() {
@@ -640,6 +642,13 @@ func (x *Block) GetComponentHashes() []uint32 {
 	return nil
 }
 
+func (x *Block) GetHasOnlyPuts() bool {
+	if x != nil {
+		return x.HasOnlyPuts
+	}
+	return false
+}
+
 var File_api_archivepb_archive_proto protoreflect.FileDescriptor
 
 const file_api_archivepb_archive_proto_rawDesc = "" +
@@ -688,14 +697,15 @@ const file_api_archivepb_archive_proto_rawDesc = "" +
 	"\x05pages\x18\x01 \x03(\fR\x05pages\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\"?\n" +
 	"\tBlockList\x122\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x1a.revstore.archive.v1.BlockR\x06blocks\"\xa5\x01\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x1a.revstore.archive.v1.BlockR\x06blocks\"\xc9\x01\n" +
 	"\x05Block\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x03R\tsizeBytes\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12\x1b\n" +
 	"\tfirst_key\x18\x03 \x01(\fR\bfirstKey\x12\x19\n" +
 	"\blast_key\x18\x04 \x01(\fR\alastKey\x12)\n" +
-	"\x10component_hashes\x18\x05 \x03(\rR\x0fcomponentHashes2\xb9\x01\n" +
+	"\x10component_hashes\x18\x05 \x03(\rR\x0fcomponentHashes\x12\"\n" +
+	"\rhas_only_puts\x18\x06 \x01(\bR\vhasOnlyPuts2\xb9\x01\n" +
 	"\aArchive\x12L\n" +
 	"\bGetPoint\x12$.revstore.archive.v1.GetPointRequest\x1a\x1a.revstore.archive.v1.Point\x12`\n" +
 	"\vReadChanges\x12'.revstore.archive.v1.ReadChangesRequest\x1a(.revstore.archive.v1.ReadChangesResponseB0Z.github.com/voskar-cloud/revstore/api/archivepbb\x06proto3"

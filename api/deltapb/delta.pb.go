@@ -958,7 +958,9 @@ type Txn struct {
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// A transaction command of docs/formats/commands.md, with at most one operation in each branch, on a single key.
 	// One whose delta does not yield the stated hash writes nothing, and fails with etcd's "corrupt cluster" error.
-	Command       []byte `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	Command []byte `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	// The part of the request timeout that has passed on earlier proxies. A proxy waits that much less.
+	ElapsedMillis uint32 `protobuf:"varint,3,opt,name=elapsed_millis,json=elapsedMillis,proto3" json:"elapsed_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1005,6 +1007,13 @@ func (x *Txn) GetCommand() []byte {
 		return x.Command
 	}
 	return nil
+}
+
+func (x *Txn) GetElapsedMillis() uint32 {
+	if x != nil {
+		return x.ElapsedMillis
+	}
+	return 0
 }
 
 type ExecuteTxnsResponse struct {
@@ -1204,10 +1213,11 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\"c\n" +
 	"\x12ExecuteTxnsRequest\x12*\n" +
 	"\x04txns\x18\x01 \x03(\v2\x16.revstore.delta.v1.TxnR\x04txns\x12!\n" +
-	"\fcanceled_ids\x18\x02 \x03(\x04R\vcanceledIds\"/\n" +
+	"\fcanceled_ids\x18\x02 \x03(\x04R\vcanceledIds\"V\n" +
 	"\x03Txn\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\acommand\x18\x02 \x01(\fR\acommand\"M\n" +
+	"\acommand\x18\x02 \x01(\fR\acommand\x12%\n" +
+	"\x0eelapsed_millis\x18\x03 \x01(\rR\relapsedMillis\"M\n" +
 	"\x13ExecuteTxnsResponse\x126\n" +
 	"\aresults\x18\x01 \x03(\v2\x1c.revstore.delta.v1.TxnResultR\aresults\"{\n" +
 	"\tTxnResult\x12\x0e\n" +

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -17,6 +20,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/bench/result"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+	"github.com/voskar-cloud/revstore/internal/stage"
 )
 
 const smallLoad = " --objects 600 --resources 2 --streams 10 --connections 3 --rate 100 --duration 1s --warmup 0 "
@@ -88,6 +92,55 @@ func TestStopAboveSkipsRemainingRates(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, actual.Steps, expectedStepCount, "limit %s", limit)
 	}
+}
+
+func TestStagesAreReportedForEachMember(t *testing.T) {
+	t.Parallel()
+	endpoints := strings.Join(clustertest.StartCluster(t, localcluster.Config{MemberCount: 3}).GetEndpoints(), ",")
+	path := filepath.Join(t.TempDir(), "result.json")
+	output, err := runCommand(t, "run storm"+smallLoad+"--rate 1500 --stages", "--endpoints", endpoints, "-o", path)
+	require.NoError(t, err)
+	require.Contains(t, output, "REPLICATE")
+	actual, err := result.ReadResult(path)
+	require.NoError(t, err)
+	step := actual.Steps[len(actual.Steps)-1]
+	require.Len(t, step.Members, 3)
+	sampleCounts := map[stage.Name]uint64{}
+	for _, member := range step.Members {
+		for name, latency := range member.Stages {
+			sampleCounts[name] += latency.Count
+		}
+	}
+	for _, name := range stage.Names {
+		require.Positive(t, sampleCounts[name], "stage %s", name)
+	}
+	// The counts are equal only while no command is in flight, and members also propose their own.
+	admitCount := countStageSamples(t, endpoints, stage.Admit)
+	for attempt := 1; admitCount != countStageSamples(t, endpoints, stage.Apply); attempt++ {
+		require.Less(t, attempt, 50, "the count of apply differs from that of admit, %d", admitCount)
+		time.Sleep(100 * time.Millisecond)
+		admitCount = countStageSamples(t, endpoints, stage.Admit)
+	}
+	require.LessOrEqual(t, max(sampleCounts[stage.Admit], sampleCounts[stage.Apply]), admitCount)
+}
+
+// countStageSamples returns the sum of the members' counts since their start.
+func countStageSamples(t *testing.T, endpoints string, name stage.Name) (sampleCount uint64) {
+	pattern := regexp.MustCompile(stage.MetricName + `_count\{\w+="` + string(name) + `"\} (\d+)`)
+	for endpoint := range strings.SplitSeq(endpoints, ",") {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, endpoint+"/metrics", nil)
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		match := pattern.FindSubmatch(body)
+		require.NotNil(t, match, "stage %s on %s", name, endpoint)
+		memberCount, err := strconv.ParseUint(string(match[1]), 10, 64)
+		require.NoError(t, err)
+		sampleCount += memberCount
+	}
+	return sampleCount
 }
 
 func TestScenariosReportMeasurements(t *testing.T) {

@@ -49,7 +49,8 @@ func TestSharesStartTogetherBehindWarmProxies(t *testing.T) {
 	require.NoError(t, err)
 	for index, expectedKeyCount := range []int64{300, 600} {
 		require.Equal(t, expectedKeyCount, merged.Proxies[index].HeldKeyCount)
-		require.Positive(t, merged.Steps[0].Shares[index].Proxies[0].FinalDiskBytes)
+		const minBytesPerKey = 200
+		require.Greater(t, merged.Steps[0].Shares[index].Proxies[0].FinalDiskBytes, minBytesPerKey*expectedKeyCount)
 	}
 	require.Positive(t, merged.Steps[0].ReceivedBytesPerSecond)
 }

@@ -44,6 +44,8 @@ func newBenchmark(command *cobra.Command, stepDuration time.Duration) *benchmark
 	flags.StringVar(&b.startTime, "start-time", "", "fixed start of a distributed run, instead of --run-id: RFC 3339 or Unix seconds")
 	flags.DurationVar(&b.load.CompactInterval, "compact-interval", 5*time.Minute, "interval of Compact, which affects the whole cluster; 0 disables it")
 	b.report.addFlags(flags)
+	flags.BoolVar(&b.target.SamplesStages, "stages", false,
+		"report the stages of a write on each member, from its metrics (revstore only; one share suffices)")
 	flags.StringVar(&b.profilePath, "cpu-profile", "", "write a CPU profile of the generator to this file")
 	return b
 }

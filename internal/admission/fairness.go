@@ -1,6 +1,9 @@
 package admission
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	// The cost of a proposal is one, plus one for each bytesPerCost.
@@ -16,6 +19,8 @@ const (
 	SmallWriteBytes = 2 << 10
 	// Such writes fill at most smallWindowEighths of the window, together with the proposals of low-volume clients.
 	smallWindowEighths = 7
+	// If more are pending, they could overtake the others until those time out, so that ends after maxOvertakenDuration.
+	maxOvertakenDuration = time.Second
 	// Each small write lets this many more of its client's writes be decoded, whose size the headers do not show. The
 	// total covers the calls of one socket read, whose headers all precede their proposals.
 	decodedWritesPerSmallWrite = 64
@@ -30,7 +35,10 @@ type fairnessState struct {
 	totalCost, totalSquaredCost int64
 	// expeditedCost covers the proposals that are expedited for their client, and smallCost those for their size.
 	expeditedCost, smallCost int64
-	maxLowVolumeCost         atomic.Int64
+	// pendingSmallCount covers all proposals below SmallWriteBytes.
+	pendingSmallCount int64
+	isOrderStrict     bool
+	maxLowVolumeCost  atomic.Int64
 	// excessLargeBytes is the size of the proposals of bytesPerCost or more, less that of the others. isMostlyLarge is
 	// set while it is positive.
 	excessLargeBytes int64
@@ -84,6 +92,20 @@ func (c *Controller) AdmitSmallWrite(queue QueueState, hasMemory bool) bool {
 	return isAdmitted
 }
 
+// SetOldestAge reports for how long the oldest proposal has been pending.
+func (c *Controller) SetOldestAge(age time.Duration) {
+	c.fairness.isOrderStrict = age >= maxOvertakenDuration && c.fairness.pendingSmallCount > c.getSmallWindowCount()
+}
+
+// ShouldReleaseSmallFirst reports whether the small ones among the waiting writes precede older large ones.
+func (c *Controller) ShouldReleaseSmallFirst() bool {
+	return c.IsMostlyLarge() && !c.fairness.isOrderStrict
+}
+
+func (c *Controller) getSmallWindowCount() int64 {
+	return c.windowCount.Load() * smallWindowEighths / 8
+}
+
 func getCost(sizeBytes int) int64 { return int64(1 + sizeBytes/bytesPerCost) }
 
 // NewCharge returns the charge of a proposal of sizeBytes. isBacklogged reports that the window or the memory is full.
@@ -98,8 +120,8 @@ func (c *Controller) NewCharge(client *Client, sizeBytes int, isBacklogged bool)
 	if !isBacklogged && !c.isQueueFull.Load() {
 		return charge
 	}
-	hasRoom := c.fairness.smallCost+c.fairness.expeditedCost < c.windowCount.Load()*smallWindowEighths/8
-	if isSmall && hasRoom && c.fairness.isMostlyLarge.Load() {
+	hasRoom := c.fairness.smallCost+c.fairness.expeditedCost < c.getSmallWindowCount()
+	if isSmall && hasRoom && !c.fairness.isOrderStrict && c.fairness.isMostlyLarge.Load() {
 		charge.IsExpedited, charge.isSmall = true, true
 	}
 	if charge.IsExpedited || !c.IsLowVolume(client, sizeBytes) {
@@ -134,6 +156,9 @@ func (f *fairnessState) addCost(charge Charge, cost int64) {
 		f.smallCost += cost
 	} else if charge.IsExpedited {
 		f.expeditedCost += cost
+	}
+	if charge.sizeBytes < SmallWriteBytes {
+		f.pendingSmallCount += cost
 	}
 	clientCost := charge.client.pendingCost.Add(cost)
 	f.totalCost += cost

@@ -6,10 +6,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 // FairSemaphore is a weighted semaphore that serves the waiters of one Client in order, and among clients the one whose
-// last wait ended first. So clients with a backlog take turns, and one that seldom waits precedes them all.
+// last wait ended first. So clients with a backlog take turns, and one that seldom waits precedes them all. The turns of
+// a proxy go to its own clients in round robin, so naming more of them gains it nothing.
 type FairSemaphore struct {
 	mutex     sync.Mutex // Guards the fields below.
 	available int64
@@ -22,12 +25,32 @@ type FairSemaphore struct {
 type clientQueue struct {
 	client        *Client
 	lastGrantTime uint64
-	waiters       list.List
+	// waiters is in ascending order of rounds.
+	waiters list.List
 }
 
 type semaphoreWaiter struct {
 	weight  int64
 	granted chan struct{}
+	// A round has at most one waiter with each relayedClientID.
+	relayedClientID string
+	round           int
+}
+
+// addWaiter puts waiter at the end of the round after the first, or after that of its relayed client's last waiter.
+func (q *clientQueue) addWaiter(waiter semaphoreWaiter) *list.Element {
+	previous := q.waiters.Back()
+	if previous == nil {
+		return q.waiters.PushBack(waiter)
+	}
+	for previous.Prev() != nil && previous.Value.(semaphoreWaiter).relayedClientID != waiter.relayedClientID {
+		previous = previous.Prev()
+	}
+	waiter.round = previous.Value.(semaphoreWaiter).round + 1
+	for previous.Next() != nil && previous.Next().Value.(semaphoreWaiter).round <= waiter.round {
+		previous = previous.Next()
+	}
+	return q.waiters.InsertAfter(waiter, previous)
 }
 
 // NewFairSemaphore returns a semaphore for a total weight of capacity.
@@ -52,10 +75,10 @@ func (s *FairSemaphore) Acquire(ctx context.Context, weight int64) error {
 	if err != nil || s.TryAcquire(weight) {
 		return err
 	}
-	waiter := semaphoreWaiter{weight, make(chan struct{})}
+	waiter := semaphoreWaiter{weight: weight, granted: make(chan struct{}), relayedClientID: rpcmeta.GetRelayedClientID(ctx)}
 	s.mutex.Lock()
 	queue := s.getOrAddQueue(GetClient(ctx))
-	element := queue.waiters.PushBack(waiter)
+	element := queue.addWaiter(waiter)
 	s.grantWaiters()
 	s.mutex.Unlock()
 	select {

@@ -2,13 +2,16 @@ package admission_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
 
 func TestSemaphoreAlternatesBetweenClientsAndPrefersAnIdleOne(t *testing.T) {
@@ -58,5 +61,49 @@ func TestSemaphoreKeepsTheTurnOfALargeWaiterUntilItIsCanceled(t *testing.T) {
 		semaphore.Release(2)
 		require.True(t, semaphore.TryAcquire(2))
 		require.False(t, semaphore.TryAcquire(1))
+	})
+}
+
+func TestSemaphoreDividesTheTurnsOfAProxyAmongItsClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		semaphore, granted := admission.NewFairSemaphore(1), make(chan rune)
+		proxyCtx := admission.WithClient(t.Context(), admission.NewClient())
+		contexts := map[rune]context.Context{'x': admission.WithClient(t.Context(), admission.NewClient())}
+		for _, name := range "abc" {
+			// The proxy appends its value to the one that its client has sent.
+			pairs := metadata.Pairs(rpcmeta.SharedConnectionKey, "1", rpcmeta.SharedConnectionKey, string(name))
+			contexts[name] = metadata.NewIncomingContext(proxyCtx, pairs)
+		}
+		addWaiters := func(names string) {
+			for _, name := range names {
+				go func() {
+					assert.NoError(t, semaphore.Acquire(contexts[name], 1))
+					granted <- name
+				}()
+				synctest.Wait()
+			}
+		}
+		takeGrants := func(count int) (names string) {
+			for range count {
+				semaphore.Release(1)
+				names += string(<-granted)
+			}
+			return names
+		}
+		require.True(t, semaphore.TryAcquire(1))
+		addWaiters("aaaaabbcxxx")
+		require.Equal(t, "axaxbxcabaa", takeGrants(11))
+
+		// Two sequential clients do not starve the backlog of a third.
+		addWaiters("aaaaaabc")
+		var names string
+		for strings.Count(names, "a") < 6 && len(names) < 18 {
+			name := takeGrants(1)
+			if names += name; name != "a" {
+				addWaiters(name)
+			}
+		}
+		require.Equal(t, 6, strings.Count(names, "a"), names)
+		takeGrants(2)
 	})
 }

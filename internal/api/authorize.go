@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/relay/reads"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -37,7 +39,7 @@ func (s *service) authorizeUnary(
 		if policy.access == RootAccess && s.Proxy == nil {
 			_ = s.waitForCurrentAccess(ctx) // A change of the membership does not pass the state machine.
 		}
-		if err := s.confirmDenial(ctx, method, checkAccess); err != nil {
+		if err := s.confirmDenial(ctx, method, request, checkAccess); err != nil {
 			return nil, err
 		}
 	} else if err := s.checkRecoveryCall(ctx, method); err != nil {
@@ -56,8 +58,9 @@ func (s *service) authorizeUnary(
 }
 
 // confirmDenial returns the result of checkAccess. It repeats a denial after a barrier, because another member may have
-// acknowledged a user, a token or a permission that this server has not applied.
-func (s *service) confirmDenial(ctx context.Context, method string, checkAccess func() error) error {
+// acknowledged a user, a token or a permission that this server has not applied. request is nil for a watch, and at the
+// start of a stream.
+func (s *service) confirmDenial(ctx context.Context, method string, request any, checkAccess func() error) error {
 	err := checkAccess()
 	if err == nil || s.Backend.GetStore().GetAccess() == auth.Withheld {
 		return err
@@ -66,13 +69,32 @@ func (s *service) confirmDenial(ctx context.Context, method string, checkAccess 
 	if errors.Is(err, status.ErrReadStalled) && methodPolicies[method].onLag.needsService(ctx) {
 		return err // Another member gets the call.
 	}
-	return checkAccess()
+	isConfirmed := err == nil
+	err = checkAccess()
+	if !isConfirmed && errors.Is(err, rpctypes.ErrGRPCPermissionDenied) && isLinearizableKeyCall(method, request) {
+		return rpctypes.ErrGRPCNoLeader // A denial would be a stale answer, which clients do not retry.
+	}
+	return err
+}
+
+func isLinearizableKeyCall(method string, request any) bool {
+	switch request := request.(type) {
+	case nil:
+		return false
+	case *pb.RangeRequest:
+		return !request.GetSerializable()
+	case *pb.TxnRequest:
+		isReadOnly, isSerializable := reads.Classify(request)
+		return !isReadOnly || !isSerializable
+	default:
+		return methodPolicies[method].access == KeyAccess
+	}
 }
 
 // waitForCurrentAccess is a barrier that the calls which diagnose or recover a cluster without a majority can survive.
 func (s *service) waitForCurrentAccess(ctx context.Context) error {
 	if member := s.Backend.GetStatus(); member.LeaderID == 0 && s.Proxy == nil || !member.IsServing {
-		return nil
+		return rpctypes.ErrGRPCNoLeader
 	}
 	ctx, cancel := context.WithTimeout(ctx, accessBarrierTimeout)
 	defer cancel()

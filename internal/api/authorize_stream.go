@@ -68,7 +68,7 @@ func (g *accessGuard) checkKeys(request any) error {
 
 // confirmKeys is checkKeys that can wait for current permissions.
 func (g *accessGuard) confirmKeys(request any) error {
-	return g.service.confirmDenial(g.stream.Context(), g.method, func() error { return g.checkKeys(request) })
+	return g.service.confirmDenial(g.stream.Context(), g.method, nil, func() error { return g.checkKeys(request) })
 }
 
 // checkStream fails if the stream must not start or continue.
@@ -176,7 +176,7 @@ func (s *authorizedStream) RecvMsg(message any) error {
 			request = decodeLeniently[pb.RangeRequest](*encoded)
 		}
 		s.guard.rangeRequest.Store(request)
-		return s.guard.service.confirmDenial(s.ctx, s.guard.method, s.guard.checkStream)
+		return s.guard.service.confirmDenial(s.ctx, s.guard.method, request, s.guard.checkStream)
 	case s.guard.method == pb.Watch_Watch_FullMethodName && isEncoded:
 		s.guard.isRelayedWatch.Store(true)
 		if create := decodeLeniently[pb.WatchRequest](*encoded).GetCreateRequest(); create != nil {

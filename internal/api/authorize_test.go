@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -166,6 +167,31 @@ func TestReadUsesPermissionsThatOtherMembersHaveAcknowledged(t *testing.T) {
 	}
 }
 
+// The majority may have granted the permission, and clients do not repeat a denied call on another endpoint.
+func TestServerWithoutMajorityDeniesOnlySerializableReads(t *testing.T) {
+	for name, cutOff := range map[string]func(*testServer){
+		"no leader":          (*testServer).removeLeader,
+		"unreachable leader": func(s *testServer) { s.backend.isLeaderUnreachable.Store(true) },
+	} {
+		s, key := startTestServer(t, api.Config{}), []byte("a")
+		s.backend.enableAuthentication(t)
+		ctx := s.backend.addTenantToken(s.ctx)
+		cutOff(s)
+		require.ErrorIs(t, getError(s.kv.Put(ctx, &pb.PutRequest{Key: key})), rpctypes.ErrGRPCNoLeader, name)
+		for isSerializable, expected := range map[bool]error{
+			false: rpctypes.ErrGRPCNoLeader, true: rpctypes.ErrGRPCPermissionDenied,
+		} {
+			read := &pb.RangeRequest{Key: key, Serializable: isSerializable}
+			txn := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: read}}}}
+			require.ErrorIs(t, getError(s.kv.Range(ctx, read)), expected, name)
+			require.ErrorIs(t, getError(s.kv.Txn(ctx, txn)), expected, name)
+			stream, err := s.kv.RangeStream(ctx, read)
+			require.NoError(t, err)
+			require.ErrorIs(t, getError(stream.Recv()), expected, name)
+		}
+	}
+}
+
 func TestTokenExpiresOnlyWhileUnused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backend := newLocalBackend(t, memory.New())
@@ -198,4 +224,29 @@ func TestUsersNeedClusterVersion5(t *testing.T) {
 	_, err := pb.NewAuthClient(s.connection).RoleAdd(s.ctx, &pb.AuthRoleAddRequest{Name: "role"})
 	require.ErrorIs(t, err, mvcc.ErrUsersUnavailable)
 	require.Empty(t, s.backend.commands)
+}
+
+// loginForwarder answers every call with token.
+type loginForwarder struct {
+	stubForwarder
+	token string
+}
+
+func (f *loginForwarder) ForwardUnary(context.Context, string, any, bool, int) (mem.BufferSlice, error) {
+	encoded, err := proto.Marshal(&pb.AuthenticateResponse{Token: f.token})
+	return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
+}
+
+func TestProxyAcceptsRelayedTokenOfMemberWithSlowClock(t *testing.T) {
+	member := &loginForwarder{}
+	proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: member})
+	proxy.backend.enableAuthentication(t)
+	tenant := proxy.backend.store.GetAccess().FindUser(string(tenantName))
+	member.token = auth.IssueToken(tenant, time.Now().Add(-time.Hour))
+	ctx := metadata.AppendToOutgoingContext(proxy.ctx, rpctypes.TokenFieldNameGRPC, member.token)
+	maintenance := pb.NewMaintenanceClient(proxy.connection)
+	require.ErrorIs(t, getError(maintenance.Status(ctx, &pb.StatusRequest{})), rpctypes.ErrGRPCInvalidAuthToken)
+
+	require.NoError(t, getError(pb.NewAuthClient(proxy.connection).Authenticate(proxy.ctx, &pb.AuthenticateRequest{})))
+	require.NoError(t, getError(maintenance.Status(ctx, &pb.StatusRequest{})))
 }

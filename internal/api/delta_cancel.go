@@ -21,6 +21,7 @@ func (t *cancelableTxns) addTxns(ctx context.Context, received []*deltapb.Txn) [
 	txns := make([]*streamedTxn, len(received))
 	for index, message := range received {
 		txn := &streamedTxn{id: message.Id, command: message.Command, startTime: time.Now()}
+		txn.elapsed = time.Duration(message.ElapsedMillis) * time.Millisecond
 		txn.ctx, txn.cancel = context.WithCancel(ctx)
 		txns[index], t.byID[txn.id] = txn, txn
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/auth"
+	"github.com/voskar-cloud/revstore/internal/deadline"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -92,8 +93,10 @@ type streamedTxn struct {
 	cancel    context.CancelFunc
 	command   []byte
 	startTime time.Time
-	response  any
-	err       error
+	// elapsed is deltapb.Txn.ElapsedMillis. The last proxy applies the deadline to a transaction without a goroutine.
+	elapsed  time.Duration
+	response any
+	err      error
 }
 
 // ExecuteTxns ends by itself at a shutdown, after the results of the transactions that it has started.
@@ -242,11 +245,12 @@ func (c *txnCall) startTxn(txn *streamedTxn) {
 		})
 	default:
 		go c.runTxn(txn, func(budget *limit.Reservation) (*pb.TxnResponse, error) {
-			err := c.admitCall(txn.ctx, pb.KV_Txn_FullMethodName)
+			ctx := deadline.SetStartTime(txn.ctx, txn.startTime.Add(-txn.elapsed))
+			err := c.admitCall(ctx, pb.KV_Txn_FullMethodName)
 			if err != nil {
 				return nil, err
 			}
-			return c.keys.executeWriteTxn(txn.ctx, checked.Command, checked.RequestBytes, 0, budget)
+			return c.keys.executeWriteTxn(ctx, checked.Command, checked.RequestBytes, 0, budget)
 		})
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/stage"
 )
 
 // tasksPerBatch is how many tasks share their socket writes. A longer queue wakes another worker.
@@ -24,8 +25,9 @@ type task interface {
 // goroutine costs more than a send. See journal/grpc-server.md.
 type dispatcher struct {
 	// wakeups has room for an element for each worker.
-	wakeups chan struct{}
-	polls   prometheus.Counter
+	wakeups                                            chan struct{}
+	polls                                              prometheus.Counter
+	encodeStage, respondStage, watchStage, socketStage stage.Histogram
 
 	mutex sync.Mutex // Guards the fields below, and the scheduling state of each liveStream.
 	// The tasks from nextIndex on have not started.
@@ -43,6 +45,10 @@ func startDispatcher(registerer prometheus.Registerer) *dispatcher {
 	d.polls = promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 		Name: "revstore_watch_dispatched_polls_total", Help: "Times that a stream's events were sent without waking its goroutine.",
 	})
+	d.encodeStage = stage.NewHistogram(registerer, stage.Encode)
+	d.respondStage = stage.NewHistogram(registerer, stage.Respond)
+	d.watchStage = stage.NewHistogram(registerer, stage.Watch)
+	d.socketStage = stage.NewHistogram(registerer, stage.Socket)
 	d.resumeTimer = time.AfterFunc(0, d.resumeStreams)
 	for range cap(d.wakeups) {
 		go d.runWorker()
@@ -82,7 +88,9 @@ func (d *dispatcher) runWorker() {
 			for _, current := range taken[:taskCount] {
 				current.runTask(&batch)
 			}
+			flushTime := stage.StartSample()
 			batch.Flush()
+			d.socketStage.FinishSample(flushTime)
 			clear(taken[:taskCount])
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/api/limit"
+	"github.com/voskar-cloud/revstore/internal/deadline"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/relay/reads"
 	"github.com/voskar-cloud/revstore/internal/status"
@@ -175,6 +176,9 @@ func (s *service) forwardStream(method string, stream grpc.ServerStream) error {
 
 // forwardRangeStream takes a summary if request is the rest of a range whose first keys were sent.
 func (s *service) forwardRangeStream(request *pb.RangeRequest, stream pb.KV_RangeStreamServer, summary *pb.RangeResponse) error {
+	if summary != nil {
+		deadline.RestartCall(stream.Context())
+	}
 	memory, err := s.reserveStream(stream.Context())
 	if err != nil {
 		return err

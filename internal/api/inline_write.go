@@ -12,6 +12,8 @@ import (
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/relay/reads"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
+	"github.com/voskar-cloud/revstore/internal/stage"
 )
 
 // inlineWriter proposes the usual Txn or Put without a goroutine of its own, and answers it from the dispatcher. It
@@ -45,7 +47,7 @@ func (s *service) canProposeAtOnce() bool {
 func (w *inlineWriter) tryPropose(stream *grpcserver.Stream, method string, request *pb.TxnRequest, requestBytes int) bool {
 	isReadOnly, _ := reads.Classify(request)
 	needsLeader := stream.HasMetadata(rpctypes.MetadataRequireLeaderKey)
-	if isReadOnly || needsLeader || requestBytes >= w.MaxRequestBytes ||
+	if isReadOnly || needsLeader || stream.HasMetadata(rpcmeta.ElapsedKey) || requestBytes >= w.MaxRequestBytes ||
 		limit.EstimateCost(request) > limit.MaxOrdinaryCost || len(listPastRanges(request)) > 0 {
 		return false
 	}
@@ -55,6 +57,7 @@ func (w *inlineWriter) tryPropose(stream *grpcserver.Stream, method string, requ
 	}
 	stream.DeferWork(&inlineWrite{
 		writer: w, stream: stream, method: method, request: request, caller: granted.caller, startTime: time.Now(),
+		stageStart: stage.StartSample(),
 	})
 	return true
 }
@@ -67,8 +70,10 @@ type inlineWrite struct {
 	request   *pb.TxnRequest // nil once it is encoded.
 	caller    auth.Identity
 	startTime time.Time
-	response  any
-	err       error
+	// stageStart is the start of the encoding, and later of the response.
+	stageStart stage.Sample
+	response   any
+	err        error
 }
 
 // RunWork implements grpcserver.DeferredWork. It may read the old value from disk.
@@ -76,6 +81,7 @@ func (w *inlineWrite) RunWork() {
 	store := w.writer.Backend.GetStore()
 	command, err := store.EncodeWriteTxn(w.request)
 	w.request = nil
+	w.writer.dispatcher.encodeStage.FinishSample(w.stageStart)
 	if err != nil {
 		w.handleResult(mvcc.Result{}, err)
 		return
@@ -85,6 +91,7 @@ func (w *inlineWrite) RunWork() {
 
 func (w *inlineWrite) handleResult(result mvcc.Result, err error) {
 	w.response, w.err = unpackResult(result, err)
+	w.stageStart = stage.StartSample()
 	w.writer.dispatcher.addTask(w)
 }
 
@@ -120,4 +127,5 @@ func (w *inlineWrite) selectResponse(response *pb.TxnResponse) any {
 func (w *inlineWrite) sendResponse(batch *grpcserver.Batch, response any, err error) {
 	response, err = w.writer.finishUnary(w.method, w.startTime, response, err)
 	w.stream.Respond(batch, response, err)
+	w.writer.dispatcher.respondStage.FinishSample(w.stageStart)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/auth"
+	"github.com/voskar-cloud/revstore/internal/deadline"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
@@ -62,14 +63,23 @@ func (i *interceptor) interceptUnary(
 	ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
 ) (response any, err error) {
 	start := time.Now()
+	ctx = i.startDeadline(ctx, info.FullMethod, start)
 	err = i.admitCall(ctx, info.FullMethod)
 	if err == nil {
 		response, err = i.authorizeUnary(ctx, info.FullMethod, request, handler)
 	}
 	if i.isForwardable(info.FullMethod, err) {
-		response, err = i.forwardRefusedUnary(ctx, info.FullMethod, request, err)
+		response, err = i.forwardRefusedUnary(deadline.StartCall(ctx, start), info.FullMethod, request, err)
 	}
 	return i.finishUnary(info.FullMethod, start, response, err)
+}
+
+// startDeadline leaves a member's calls to the timeout of consensus, unless they have waited on a relay.
+func (s *service) startDeadline(ctx context.Context, method string, receiveTime time.Time) context.Context {
+	if (s.Proxy != nil || rpcmeta.HasKey(ctx, rpcmeta.ElapsedKey)) && !methodPolicies[method].mayBlock {
+		return deadline.StartCall(ctx, receiveTime)
+	}
+	return ctx
 }
 
 // finishUnary records the result of a call, and returns it as the client must receive it.
@@ -101,12 +111,15 @@ func (i *interceptor) interceptStream(
 ) error {
 	i.metrics.recordStreamStart(info.FullMethod)
 	guarded := i.newAuthorizedStream(stream, info.FullMethod)
+	if info.FullMethod == pb.KV_RangeStream_FullMethodName {
+		guarded.ctx = i.startDeadline(guarded.ctx, info.FullMethod, time.Now())
+	}
 	err := i.admitCall(stream.Context(), info.FullMethod)
 	if i.Proxy != nil && info.FullMethod == deltapb.Delta_Subscribe_FullMethodName && errors.Is(err, errNotServing) {
 		stream.SetTrailer(metadata.Pairs(rpcmeta.AwaitedProxiesKey, i.Backend.GetStatus().ProxyPath))
 	}
 	if err == nil {
-		err = i.confirmDenial(stream.Context(), info.FullMethod, guarded.guard.checkStream)
+		err = i.confirmDenial(stream.Context(), info.FullMethod, nil, guarded.guard.checkStream)
 	}
 	if err == nil && !guarded.startAccess.IsEnabled() {
 		err = i.checkRecoveryCall(stream.Context(), info.FullMethod)

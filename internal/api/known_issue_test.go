@@ -1,9 +1,11 @@
 package api_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -25,6 +27,19 @@ func TestClientOtherThanClientv3LeavesSlowMember(t *testing.T) {
 	}
 	require.Zero(t, slow.getRefusalCount()+slow.getDrainCount(), unexpectedPassMessage)
 	t.Skip("expected failure: a slow member sheds only clients that it knows to retry")
+}
+
+func TestShedClientReturnsAfterLossOfOtherEndpoints(t *testing.T) {
+	servers := startSheddingServers(t, 2)
+	slow, client := servers[0], connectToServers(t, servers...)
+	slow.putUntilServed(t, client)
+	slow.shedClient(t, client)
+	servers[1].GRPC.Stop()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := client.Get(ctx, "key")
+	require.ErrorIs(t, err, context.DeadlineExceeded, unexpectedPassMessage)
+	t.Skip("expected failure: a slow member delays the handshake of a shed client whose other endpoints have failed")
 }
 
 func TestRefusedRangeStreamIsRetriedOnOtherEndpoint(t *testing.T) {

@@ -11,13 +11,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -59,6 +62,25 @@ func TestExpensiveWritesWaitOutsideLog(t *testing.T) {
 			require.NoError(t, txns.Wait())
 		})
 	}
+}
+
+func TestExpensiveWriteIsRefusedAfterItsQueueTimeout(t *testing.T) {
+	t.Parallel()
+	const pendingCount = 16
+	registry := prometheus.NewRegistry()
+	server := startTestServer(t, api.Config{Registry: registry})
+	deleteRange := func(ctx context.Context) error {
+		_, err := server.client.Delete(ctx, "a", clientv3.WithPrefix())
+		return err
+	}
+	server.backend.commitMutex.Lock()
+	defer server.backend.commitMutex.Unlock()
+	for range pendingCount + 1 {
+		go func() { _ = deleteRange(server.ctx) }()
+	}
+	waitForMetric(t, registry, "revstore_expensive_writes_waiting", 1)
+	lateCtx := metadata.AppendToOutgoingContext(server.ctx, rpcmeta.ElapsedKey, "4000")
+	require.ErrorIs(t, deleteRange(lateCtx), rpctypes.ErrTooManyRequests)
 }
 
 func TestExecuteTxnsChargesDecodedBatches(t *testing.T) {

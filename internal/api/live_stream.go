@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/stage"
 )
 
 // liveStream lets the dispatcher send the new events of a call of Watch or Subscribe. Anything that can wait stays on
@@ -21,6 +22,8 @@ type liveStream struct {
 
 	// isScheduled is set while the stream is queued, running or paused. hasEvents is set if events arrived meanwhile.
 	isScheduled, hasEvents bool
+	// eventTime is when hasEvents was set, and scheduledEventTime is its value for the scheduled task.
+	eventTime, scheduledEventTime stage.Sample
 }
 
 // newLiveStream returns the stream with its mutex locked.
@@ -41,7 +44,9 @@ func (s *liveStream) wakeHandler() {
 func (s *liveStream) notifyEvents() {
 	s.dispatcher.mutex.Lock()
 	defer s.dispatcher.mutex.Unlock()
-	s.hasEvents = true
+	if !s.hasEvents {
+		s.hasEvents, s.eventTime = true, stage.StartSample()
+	}
 	if !s.isScheduled {
 		s.scheduleIfDue()
 	}
@@ -51,6 +56,7 @@ func (s *liveStream) notifyEvents() {
 func (s *liveStream) scheduleIfDue() {
 	s.isScheduled, s.hasEvents = s.hasEvents, false
 	if s.isScheduled {
+		s.scheduledEventTime = s.eventTime
 		s.dispatcher.addTaskLocked(s)
 	}
 }
@@ -60,6 +66,7 @@ func (s *liveStream) runTask(batch *grpcserver.Batch) {
 	if s.connection.IsWritable() && !s.connection.IsCompressing() && s.mutex.TryLock() {
 		s.dispatcher.polls.Inc()
 		delay = s.queueEvents(batch)
+		s.dispatcher.watchStage.FinishSample(s.scheduledEventTime)
 		s.mutex.Unlock()
 	} else {
 		s.wakeHandler()

@@ -72,7 +72,7 @@ type methodPolicy struct {
 	lifetime    streamLifetime
 	// isWrite subjects a unary call to the admission of writes. isWatch gives a stream a watchHandover.
 	isAudited, isWrite, isWatch bool
-	// mayBlock exempts a call that waits for other clients from the log of slow calls.
+	// mayBlock exempts a call that waits for other clients from the log of slow calls, and from package deadline.
 	mayBlock bool
 }
 

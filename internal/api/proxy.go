@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -64,7 +65,13 @@ func (s proxyRouter) routeUnary(
 			return response, err
 		}
 	}
-	return s.forwardInOrder(ctx, method, request)
+	response, err := s.forwardInOrder(ctx, method, request)
+	if method == pb.Auth_Authenticate_FullMethodName && err == nil {
+		// The token is new, whatever issue time the member's clock has given it, so this counts as a use.
+		token := decodeLeniently[pb.AuthenticateResponse](response.(mem.BufferSlice)).GetToken()
+		_, _ = s.tokens.identifyToken(s.Backend.GetStore().GetAccess(), token, false) // Its first call fails likewise.
+	}
+	return response, err
 }
 
 // cancelOnBacklog returns a context that ends with status.ErrNotHeld once the proxy has a backlog. The barrier of a read

@@ -8,9 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -98,4 +102,38 @@ func TestBarrierOfProxyDoesNotWaitForSynchronization(t *testing.T) {
 	require.NoError(t, stream.Send(&deltapb.SubscribeRequest{SyncId: 2, BarrierId: 4}))
 	proxy.syncPermits <- struct{}{}
 	waitForIDs(2, 4)
+}
+
+func TestExpensiveWriteOvertakesTheFloodOfAnotherClientOfItsProxy(t *testing.T) {
+	// The member has admittedCount such writes in its log at a time.
+	const floodCount, admittedCount = 200, 15
+	registry := prometheus.NewRegistry()
+	server := startTestServer(t, api.Config{Registry: registry})
+	link := startLinkToAny(t, server)
+	var writers errgroup.Group
+	startWrites := func(key string, count int) {
+		ctx := admission.WithClient(server.ctx, admission.NewClient())
+		request := &pb.TxnRequest{
+			Compare: []*pb.Compare{{Key: []byte("x"), RangeEnd: []byte("y")}},
+			Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key)}}}},
+		}
+		for range count {
+			writers.Go(func() error {
+				_, err := link.ForwardUnary(ctx, pb.KV_Txn_FullMethodName, request, false, 1<<20)
+				return err
+			})
+		}
+	}
+	func() {
+		server.backend.commitMutex.Lock()
+		defer server.backend.commitMutex.Unlock()
+		startWrites("flood", floodCount)
+		waitForMetric(t, registry, "revstore_expensive_writes_waiting", floodCount-admittedCount)
+		startWrites("other", 1)
+		waitForMetric(t, registry, "revstore_expensive_writes_waiting", floodCount-admittedCount+1)
+	}()
+	require.NoError(t, writers.Wait())
+	response, err := server.client.Get(server.ctx, "other")
+	require.NoError(t, err)
+	require.Less(t, response.Kvs[0].ModRevision, int64(floodCount*3/4))
 }

@@ -153,11 +153,19 @@ func (s *service) shouldRefuseRenewals(fields []hpack.HeaderField) bool {
 }
 
 // moveRenewingClient follows a stream of renewals that has ended with err. A clientv3 with a password logs in before
-// each stream, so its round robin over two endpoints would send every stream here. After a reconnection, it continues
-// at a random endpoint.
+// each stream, so its round robin over two endpoints would send every stream here.
 func moveRenewingClient(stream *grpcserver.Stream, err error) {
 	if grpcstatus.Code(err) == codes.Unavailable && stream.HasMetadata(rpctypes.TokenFieldNameGRPC) &&
 		!stream.HasMetadata(rpcmeta.RenewalPathKey) && !stream.HasMetadata(rpcmeta.GatewayClientKey) {
-		stream.DrainConnection()
+		stream.RedirectClient()
 	}
+}
+
+// hasJustReachedLeader starts a probe, so a caller that polls it learns of a recovery.
+func (s *service) hasJustReachedLeader() bool {
+	probe := &s.leaderProbe
+	probe.startProbe(s.confirmLeader)
+	probe.mutex.Lock()
+	defer probe.mutex.Unlock()
+	return time.Since(probe.successTime) < 2*minProbeInterval
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/deadline"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
@@ -40,6 +41,7 @@ type memberRouter struct{ *service }
 func (s memberRouter) routeUnary(
 	ctx context.Context, method string, request any, handler grpc.UnaryHandler,
 ) (any, error) {
+	fenceTimeout := min(s.RequestTimeout, deadline.GetTimeout(ctx))
 	for waited := time.Duration(0); s.isServedByEtcd(ctx, method); waited += fencedRetryInterval {
 		err := s.confirmMigration(ctx)
 		if err == nil {
@@ -50,7 +52,7 @@ func (s memberRouter) routeUnary(
 			continue
 		case err != nil:
 			return nil, err
-		case waited >= s.RequestTimeout:
+		case waited >= fenceTimeout:
 			return nil, errFenced
 		}
 		if isReadRequest(request) || !s.isFencing() {

@@ -80,18 +80,23 @@ func (s *sheddingServer) getDrainCount() int {
 	return getMetricSum(s.registry, "revstore_shed_connections_total")
 }
 
+// shedClient makes s slow, and writes until client uses only its other endpoints.
+func (s *sheddingServer) shedClient(t *testing.T, client *clientv3.Client) {
+	s.epoch.Store(1)
+	s.putUntil(t, client, func() bool { return s.getDrainCount() == 1 })
+	require.Eventually(t, func() bool {
+		refusalCount := s.getRefusalCount()
+		s.putValues(t, client, 50)
+		return s.getRefusalCount() == refusalCount
+	}, testTimeout, time.Millisecond)
+}
+
 func TestClientWithOtherEndpointLeavesSlowMemberAndReturns(t *testing.T) {
 	servers := startSheddingServers(t, 2)
 	slow, client := servers[0], connectToServers(t, servers...)
 	slow.putUntilServed(t, client)
-	slow.epoch.Store(1)
 	revision := slow.backend.store.GetRevision()
-	slow.putUntil(t, client, func() bool { return slow.getDrainCount() == 1 })
-	require.Eventually(t, func() bool {
-		refusalCount := slow.getRefusalCount()
-		slow.putValues(t, client, 50)
-		return slow.getRefusalCount() == refusalCount
-	}, testTimeout, time.Millisecond)
+	slow.shedClient(t, client)
 	require.Equal(t, revision, slow.backend.store.GetRevision())
 
 	slow.putUntilServed(t, connectToServers(t, slow))

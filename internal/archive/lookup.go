@@ -22,6 +22,7 @@ type Position struct {
 type chain struct {
 	key                      []byte
 	minRevision, maxRevision kv.Revision
+	mayBeInBlock             func(*block) bool
 	// positionIndexes are in ascending order of revision.
 	positionIndexes []int
 	events          []*changepage.Event
@@ -61,7 +62,9 @@ func newChains(positions []Position) (chains []*chain) {
 	for _, index := range indexes {
 		position := positions[index]
 		if len(chains) == 0 || !bytes.Equal(chains[len(chains)-1].key, position.Key) {
-			chains = append(chains, &chain{key: position.Key, minRevision: position.Revision})
+			chains = append(chains, &chain{
+				key: position.Key, minRevision: position.Revision, mayBeInBlock: newBlockFilter(position.Key),
+			})
 		}
 		last := chains[len(chains)-1]
 		last.maxRevision, last.positionIndexes = position.Revision, append(last.positionIndexes, index)
@@ -87,7 +90,10 @@ func (p *Period) collectEvents(ctx context.Context, pending []*chain) error {
 		minRevision, maxRevision = min(minRevision, collected.minRevision), max(maxRevision, collected.maxRevision)
 	}
 	base := p.findBase(minRevision)
-	isNeeded := func(listed *block) bool { return len(findChains(pending, listed.firstKey, listed.lastKey)) > 0 }
+	isNeeded := func(listed *block) bool {
+		return slices.ContainsFunc(findChains(pending, listed.firstKey, listed.lastKey),
+			func(c *chain) bool { return c.mayBeInBlock(listed) })
+	}
 	for runs, err := range p.listRuns(ctx, kv.Revision(base.Revision)+1, maxRevision, base) {
 		if err != nil {
 			return err

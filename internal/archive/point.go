@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -17,6 +16,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/changepage"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/storage/segment"
 )
 
 // partConcurrency is the number of parts of a base, or of uploaded files of changes, that are transferred at once.
@@ -153,9 +153,7 @@ func (p *Point) AppendChanges(ctx context.Context, engine storage.Engine, descri
 		return err
 	}
 	engine.SetClusterVersion(state.ClusterVersion)
-	replay := startReplayer(engine)
-	description.StoreState, err = p.replayChanges(ctx, replay)
-	if err := cmp.Or(replay.stopReplayer(), err); err != nil {
+	if description.StoreState, err = p.replayChanges(ctx, engine.(*segment.Engine)); err != nil {
 		return err
 	}
 	state, err = mvcc.DescribeState(description.StoreState)
@@ -175,7 +173,9 @@ func (p *Point) AppendChanges(ctx context.Context, engine storage.Engine, descri
 }
 
 // replayChanges returns the state of the point.
-func (p *Point) replayChanges(ctx context.Context, replay *replayer) (state []byte, _ error) {
+func (p *Point) replayChanges(ctx context.Context, engine *segment.Engine) (state []byte, _ error) {
+	replay := startReplayer(engine)
+	defer replay.StopLoad()
 	readFile := func(ctx context.Context, index int) (changeFile, error) {
 		return p.archive.readChanges(ctx, p.changes[index])
 	}
@@ -191,7 +191,7 @@ func (p *Point) replayChanges(ctx context.Context, replay *replayer) (state []by
 		doneCount++
 		p.archive.reportProgress("Applied files of changes", doneCount, len(p.changes))
 	}
-	return state, replay.appendPending(0)
+	return state, replay.finishReplay()
 }
 
 // copyNewestAccess keeps an earlier point from reviving a user, a password or a permission.

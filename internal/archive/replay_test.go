@@ -1,12 +1,12 @@
 package archive
 
 import (
-	"bytes"
-	"context"
+	"cmp"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
-	"runtime/pprof"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -15,7 +15,8 @@ import (
 	"github.com/voskar-cloud/revstore/internal/changepage"
 	"github.com/voskar-cloud/revstore/internal/delta"
 	"github.com/voskar-cloud/revstore/internal/kv"
-	"github.com/voskar-cloud/revstore/internal/storage/memory"
+	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/segment"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
@@ -33,64 +34,126 @@ func TestEventThatDoesNotContinueTheStoreIsRefused(t *testing.T) {
 		"skipped version":        newPut(3, "key", 3, nil),
 		"deletion of absent key": newPut(3, "other", 0, nil),
 	} {
-		replay := startReplayer(memory.New())
-		require.NoError(t, replay.addEvents("file", []changepage.Event{newPut(2, "key", 1, nil), next}))
-		require.ErrorIs(t, replay.appendPending(0), ErrDamaged, name)
-		require.NoError(t, replay.stopReplayer())
+		for _, isFirstAppended := range []bool{false, true} {
+			replay := startReplayer(openEngine(t, t.TempDir()))
+			require.NoError(t, replay.addEvents("first", []changepage.Event{newPut(2, "key", 1, nil)}))
+			if isFirstAppended {
+				require.NoError(t, replay.FinishLoad())
+			}
+			err := cmp.Or(replay.addEvents("second", []changepage.Event{next}), replay.FinishLoad())
+			require.ErrorIs(t, err, ErrDamaged, name)
+			require.ErrorContains(t, err, "second", name)
+			replay.StopLoad()
+		}
 	}
 }
 
-var replayKeyCount = flag.Int("replay.keys", 100_000, "number of objects in BenchmarkReplay")
+// openEngine returns an engine whose small files often change their dictionary.
+func openEngine(t *testing.T, directory string) *segment.Engine {
+	options := segment.NewOptions(membudget.Ample)
+	options.FileBytes, options.MinReplayCount = 16<<10, 1000
+	engine, err := options.Open(vfs.OS{}, directory)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, engine.Close()) })
+	return engine.(*segment.Engine)
+}
 
-// BenchmarkReplay updates 40 bytes in objects of 2 KB, half of them chosen by a Zipf distribution as in the storm. As
-// in a member's history, every 16th version is whole.
-func BenchmarkReplay(b *testing.B) {
-	const eventsPerFile, versionOffset = 8000, 1000
-	engine, err := segment.Open(vfs.OS{}, b.TempDir())
-	require.NoError(b, err)
-	defer engine.Close()
-	random, revision, keyCount := rand.New(rand.NewPCG(1, 2)), kv.InitialRevision, *replayKeyCount
-	zipf, versions := rand.NewZipf(random, 1.1, 1, uint64(keyCount-1)), make([]int64, keyCount)
-	template, placeholder := fmt.Append(nil, random.Perm(540)), []byte("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmn")
-	edited := slices.Concat(template[:versionOffset], placeholder, template[versionOffset+len(placeholder):])
-	templateDelta := new(delta.Encoder).Encode(nil, template, edited)
-	buildEvent := func(index int) changepage.Event {
-		revision++
-		versions[index]++
-		key := fmt.Sprintf("/registry/pods/namespace-%d/pod-%d", index%100, index)
-		next := newPut(revision, key, versions[index], nil)
-		// The keys reach their first whole version at different times.
-		if next.IsDelta = versions[index] > 1 && (versions[index]+int64(index))%16 != 1; next.IsDelta {
-			next.Payload = slices.Clone(templateDelta)
-		} else {
-			next.Payload = slices.Clone(edited)
-			copy(next.Payload, fmt.Sprintf("%020d%020d", index, index*7919))
+// generateHistory returns events of hot and cold keys, and the version that each writes. Some deltas are too large or
+// too deep for the engine, and some whole values compress well.
+func generateHistory(random *rand.Rand, eventCount int) (events []changepage.Event, versions []kv.KeyValue) {
+	var encoder delta.Encoder
+	zipf, liveVersions := rand.NewZipf(random, 1.1, 1, 3000), map[string]kv.KeyValue{}
+	revision, revisionKeys := kv.InitialRevision+1, map[string]bool{}
+	for range eventCount {
+		key := fmt.Sprint("/key/", zipf.Uint64())
+		if revisionKeys[key] || len(events) > 0 && random.IntN(3) > 0 {
+			revision++
+			clear(revisionKeys)
 		}
-		copy(next.Payload[bytes.Index(next.Payload, placeholder):], fmt.Sprintf("%020d%020d", random.Uint64(), random.Uint64()))
-		return next
+		previous := liveVersions[key]
+		value := slices.Clone(previous.Value)
+		switch choice := random.IntN(40); {
+		case choice == 0:
+			value = nil
+		case choice == 1:
+			value = make([]byte, random.IntN(500))
+		case choice == 2 || len(value) == 0:
+			value = fmt.Append(nil, random.Perm(100))
+		default:
+			value[random.IntN(len(value))]++
+		}
+		event := newPut(revision, key, previous.Version+1, value)
+		event.CreateRevision, event.Lease = cmp.Or(previous.CreateRevision, revision), kv.LeaseID(random.IntN(2))
+		if choice := random.IntN(30); previous.Exists() && choice == 0 {
+			event = changepage.Event{RevisionHeader: event.RevisionHeader, Key: event.Key}
+		} else if previous.Exists() && len(value) > 0 && choice > 1 {
+			event.Payload, event.IsDelta = encoder.Encode(nil, previous.Value, value), true
+		}
+		liveVersions[key], revisionKeys[key] = NewVersion(&event, value), true
+		events, versions = append(events, event), append(versions, liveVersions[key])
 	}
-	replay := startReplayer(engine)
-	defer func() { require.NoError(b, replay.stopReplayer()) }()
-	for index := 0; index < keyCount; {
-		var file []changepage.Event
-		for ; index < keyCount && len(file) < eventsPerFile; index++ {
-			file = append(file, buildEvent(index))
+	return events, versions
+}
+
+var replaySeedCount = flag.Uint64("seeds", 2, "number of histories that are replayed")
+
+func TestReplayedEngineHasEveryVersionAndAnIndexFile(t *testing.T) {
+	for seed := range *replaySeedCount {
+		random, directory := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
+		events, versions := generateHistory(random, 12_000)
+		// The result of the first replay is the base of the second, which also gets some of its events.
+		baseCount := random.IntN(len(events) / 2)
+		for baseCount > 0 && events[baseCount].Revision == events[baseCount-1].Revision {
+			baseCount--
 		}
-		require.NoError(b, replay.addEvents("", file))
+		for _, remaining := range [][]changepage.Event{events[:baseCount], events[baseCount/2:]} {
+			engine := openEngine(t, directory)
+			replay := startReplayer(engine)
+			for len(remaining) > 0 {
+				count := min(len(remaining), 1+random.IntN(1+random.IntN(1500)))
+				require.NoError(t, replay.addEvents("file", remaining[:count]))
+				remaining = remaining[count:]
+			}
+			require.NoError(t, replay.finishReplay())
+			requireState(t, engine, events, versions)
+			require.NoError(t, engine.Close())
+		}
+		indexPaths, err := filepath.Glob(filepath.Join(directory, "*.index"))
+		require.NoError(t, err)
+		require.NotEmpty(t, indexPaths)
+		engine := openEngine(t, directory)
+		requireState(t, engine, events, versions)
+		requireVersions(t, engine, events, versions)
 	}
-	events := make([]changepage.Event, b.N)
-	for index := range events {
-		if index%2 == 0 {
-			events[index] = buildEvent(random.IntN(keyCount))
-		} else {
-			events[index] = buildEvent(int(zipf.Uint64()))
+}
+
+// requireState compares the counts of live keys, which the index answers, and the leases at the reader's revision.
+func requireState(t *testing.T, reader storage.Writer, events []changepage.Event, versions []kv.KeyValue) {
+	liveLeases := map[string]kv.LeaseID{}
+	for index := 0; index < len(events) && events[index].Revision <= reader.GetRevision(); index++ {
+		event := events[index]
+		if liveLeases[string(event.Key)] = event.Lease; !versions[index].Exists() {
+			delete(liveLeases, string(event.Key))
+		}
+		if index%100 == 0 && events[index+1].Revision != event.Revision {
+			count, err := reader.Count(kv.Range{}, event.Revision)
+			require.NoError(t, err)
+			require.EqualValues(t, len(liveLeases), count, "revision %d", event.Revision)
 		}
 	}
-	b.ResetTimer()
-	pprof.Do(b.Context(), pprof.Labels("phase", "replay"), func(context.Context) {
-		for file := range slices.Chunk(events, eventsPerFile) {
-			require.NoError(b, replay.addEvents("", file))
-		}
-		require.NoError(b, replay.appendPending(0))
-	})
+	maps.DeleteFunc(liveLeases, func(_ string, lease kv.LeaseID) bool { return lease == 0 })
+	actual := map[string]kv.LeaseID{}
+	require.NoError(t, reader.ScanLeasedKeys(func(key []byte, lease kv.LeaseID) { actual[string(key)] = lease }))
+	require.Equal(t, liveLeases, actual)
+}
+
+func requireVersions(t *testing.T, reader storage.Reader, events []changepage.Event, versions []kv.KeyValue) {
+	for index, event := range events {
+		actual, err := reader.Get(event.Key, event.Revision, true)
+		require.NoError(t, err)
+		expected := versions[index]
+		require.Equal(t, string(expected.Value), string(actual.Value), "event %d", index)
+		expected.Value, actual.Value = nil, nil
+		require.Equal(t, expected, actual, "event %d", index)
+	}
 }

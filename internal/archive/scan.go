@@ -42,7 +42,8 @@ func GetValueSize(event *changepage.Event) (int, error) {
 func (p *Period) ScanEvents(ctx context.Context, query storage.EventQuery) iter.Seq2[*changepage.Event, error] {
 	query.MinRevision = max(query.MinRevision, p.OldestRevision+1)
 	return func(yield func(*changepage.Event, error) bool) {
-		isSkipping, isNeeded := len(query.BeforeKey) > 0, newBlockFilter(query.KeyContains)
+		isSkipping, mayContain := len(query.BeforeKey) > 0, newBlockFilter(query.KeyContains)
+		isNeeded := func(listed *block) bool { return (!query.DeletionsOnly || !listed.hasOnlyPuts) && mayContain(listed) }
 		for runs, err := range p.listRuns(ctx, query.MinRevision, query.MaxRevision, nil) {
 			if err != nil {
 				yield(nil, err)

@@ -82,12 +82,12 @@ type tableWriter struct {
 // appendEvent retains the key of event until the next call.
 func (w *tableWriter) appendEvent(event *changepage.Event) {
 	if w.block == nil {
-		w.block = &archivepb.Block{FirstKey: bytes.Clone(event.Key)}
+		w.block = &archivepb.Block{FirstKey: bytes.Clone(event.Key), HasOnlyPuts: true}
 	}
 	if !bytes.HasPrefix(w.block.LastKey, event.Key[:bytes.LastIndexByte(event.Key, '/')+1]) {
 		w.block.ComponentHashes = appendComponentHashes(w.block.ComponentHashes, event.Key)
 	}
-	w.block.LastKey = event.Key
+	w.block.LastKey, w.block.HasOnlyPuts = event.Key, w.block.HasOnlyPuts && event.Version != 0
 	if w.page.AppendEvent(event); len(w.page.Page) >= blockBytes {
 		w.finishBlock()
 	}
@@ -158,6 +158,7 @@ type block struct {
 	section
 	firstKey, lastKey []byte
 	componentHashes   []uint32
+	hasOnlyPuts       bool
 }
 
 func (a Archive) readBlockList(ctx context.Context, table *Table) (blocks []block, sizeBytes int, _ error) {
@@ -172,7 +173,7 @@ func (a Archive) readBlockList(ctx context.Context, table *Table) (blocks []bloc
 	for _, listed := range list.Blocks {
 		blocks = append(blocks, block{
 			section{table.Key, offset, listed.SizeBytes, listed.Checksum},
-			listed.FirstKey, listed.LastKey, listed.ComponentHashes,
+			listed.FirstKey, listed.LastKey, listed.ComponentHashes, listed.HasOnlyPuts,
 		})
 		offset += listed.SizeBytes
 	}

@@ -28,9 +28,9 @@ const (
 	// smallPointFileCount is the number of files of a point that are compressed thoroughly.
 	smallPointFileCount = 2
 	// A base follows after maxBaseInterval, or once the changes have changesPerBase times its size and minChangeBytes.
-	// That bounds the replay of a restore, and adds a quarter to the uploads.
+	// That bounds the replay of a restore, and adds a twelfth to the uploads, half of which are tables.
 	maxBaseInterval = 24 * time.Hour
-	changesPerBase  = 4
+	changesPerBase  = 6
 	minChangeBytes  = 256 << 20
 	// A failed periodic base is repeated after baseRetryIntervalCount intervals.
 	baseRetryIntervalCount = 60

@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -13,6 +14,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/vfs"
@@ -32,6 +35,8 @@ const (
 	logPrefix       = "log/"
 	blockBytes      = 512
 	readBufferBytes = 1 << 20
+	// syncConcurrency extracted files are synced while the next one is written.
+	syncConcurrency = 4
 )
 
 var (
@@ -130,6 +135,9 @@ func Extract(ctx context.Context, fileSystem vfs.FS, source Source, directory st
 	if err := fileSystem.MakeDirectory(directory); err != nil {
 		return Description{}, err
 	}
+	var syncs errgroup.Group
+	syncs.SetLimit(syncConcurrency)
+	buffer := make([]byte, readBufferBytes)
 	description, err := readBackup(ctx, source, func(prefix, name string, content io.Reader) error {
 		if prefix != storagePrefix {
 			return nil
@@ -138,10 +146,11 @@ func Extract(ctx context.Context, fileSystem vfs.FS, source Source, directory st
 		if err != nil {
 			return err
 		}
-		_, err = io.Copy(io.NewOffsetWriter(file, 0), content)
-		return errors.Join(err, file.Sync(), file.Close())
+		_, err = io.CopyBuffer(io.NewOffsetWriter(file, 0), content, buffer)
+		syncs.Go(func() error { return errors.Join(file.Sync(), file.Close()) })
+		return err
 	})
-	if err != nil {
+	if err := cmp.Or(err, syncs.Wait()); err != nil {
 		return Description{}, err
 	}
 	return description, fileSystem.SyncDirectory(directory)

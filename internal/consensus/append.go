@@ -156,6 +156,7 @@ func (n *Node) finishAppend(work appendWork) {
 		queue.durableTerm, queue.durableVote, queue.durableCommit = term, vote, write.hardState.GetCommit()
 		if len(write.entries) > 0 {
 			queue.durableLast = logentry.GetPosition(write.entries[len(write.entries)-1])
+			n.metrics.stages.recordSinceArrival(n.metrics.stages.log, n.now, queue.durableLast.Index)
 		}
 	}
 	// Raft itself delivers durable entries once they are committed.

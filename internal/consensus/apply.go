@@ -41,6 +41,7 @@ func (n *Node) queueApply(entries []*raftpb.Entry, responses []*raftpb.Message) 
 			queue.entries = append(queue.entries, entry)
 			queue.sizeBytes += len(entry.GetData())
 			queue.queuedIndex = entry.GetIndex()
+			n.metrics.stages.recordCommit(n.now, entry.GetIndex())
 		}
 	}
 	if len(queue.entries) == 0 && !queue.isBusy {
@@ -71,11 +72,13 @@ type applyOutcome struct {
 	entryBytes                       int64
 
 	// batches are decoded and not applied yet. commandBytes is their size, which compression hides from the queue's
-	// bound, and commandSequences are the sequence numbers of their local commands.
-	batches          []Batch
-	commandBytes     int
-	commandSequences []uint64
+	// bound, and localCommands are those of this member.
+	batches       []Batch
+	commandBytes  int
+	localCommands []localCommand
 }
+
+type localCommand struct{ sequence, entryIndex uint64 }
 
 // stepApply installs a staged snapshot, or applies the queued entries and captures a checkpoint if one is due. It
 // reports whether there was any work.
@@ -146,11 +149,12 @@ func (n *Node) applyEntries(state State, entries []*raftpb.Entry, preparations [
 		if err != nil {
 			return nil, fmt.Errorf("apply entries up to %d: %w", entry.GetIndex(), err)
 		}
-		for position, sequence := range outcome.commandSequences {
-			outcome.results = append(outcome.results, proposal.Result{Sequence: sequence, Value: values[position]})
+		for position, command := range outcome.localCommands {
+			result := proposal.Result{Sequence: command.sequence, EntryIndex: command.entryIndex, Value: values[position]}
+			outcome.results = append(outcome.results, result)
 		}
 		outcome.hasCommands = outcome.hasCommands || outcome.commandBytes > 0
-		outcome.batches, outcome.commandSequences, outcome.commandBytes = nil, nil, 0
+		outcome.batches, outcome.localCommands, outcome.commandBytes = nil, nil, 0
 	}
 	return outcome, nil
 }
@@ -192,7 +196,7 @@ func (o *applyOutcome) addEntry(entry *raftpb.Entry, preparations []*preparation
 		batch.Commands = append(batch.Commands, command)
 		o.commandBytes += len(command)
 		if batch.IsLocal {
-			o.commandSequences = append(o.commandSequences, current.Sequence)
+			o.localCommands = append(o.localCommands, localCommand{current.Sequence, entry.GetIndex()})
 		}
 	}
 	o.batches = append(o.batches, batch)
@@ -244,6 +248,7 @@ func (n *Node) finishApply(outcome *applyOutcome) {
 	n.checkpoints.hasChanges = n.checkpoints.hasChanges || outcome.isMembershipChanged || outcome.hasCommands
 	n.checkpoints.appliedBytes += outcome.entryBytes
 	n.proposals.CompleteProposals(n.now, outcome.results)
+	n.metrics.stages.recordResults(queue.busySince, n.now, outcome.results)
 	if isNewTerm {
 		n.proposals.RetryEarlierTerms(outcome.state.Term)
 	}

@@ -51,6 +51,7 @@ func (n *Node) handleRaftMessage(from uint64, raftMessage *raftpb.Message) {
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		isAdmitted = n.checkVoteResponse(raftMessage)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		n.timeAcknowledgement(raftMessage)
 		isAdmitted = n.checkFollowerResponse(raftMessage)
 	case raftpb.MsgTimeoutNow:
 		isAdmitted = n.canCampaign()

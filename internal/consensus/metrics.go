@@ -19,6 +19,7 @@ type metrics struct {
 	takeovers                                          prometheus.Counter
 	slowCauses                                         map[outlier.Cause]prometheus.Gauge
 	omittedBytes                                       prometheus.Counter
+	stages                                             *stageTimer
 	lastLeaderTerm                                     uint64
 }
 
@@ -50,6 +51,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 	return &metrics{
 		slowCauses:         slowCauses,
+		stages:             newStageTimer(registerer),
 		takeovers:          newCounter("revstore_leader_takeovers_total", "Campaigns of this member against a slow leader."),
 		syncSeconds:        newHistogram("etcd_disk_wal_fsync_duration_seconds", "Time to write and sync one group of log entries."),
 		checkpointSeconds:  newHistogram("revstore_checkpoint_duration_seconds", "Time to persist one checkpoint."),

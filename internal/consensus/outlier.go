@@ -118,9 +118,11 @@ func (n *Node) transferIfDue() {
 		Now: n.now, StartTime: n.leadership.startTime, CommitsWithoutOwnLog: n.commitIndex > n.appends.durableLast.Index,
 		WriteDuration: n.getBusyDuration(n.appends.isBusy, n.appends.busySince),
 		ReadDuration:  n.getBusyDuration(n.logRead.isBusy, n.logRead.busySince),
+		IsLagging:     n.health.IsLagging,
 	}
 	if id := n.outliers.PlanTransfer(leader, n.health.UnfitIDs, n.listSuccessors); id != 0 {
-		n.logger.Info("transferring leadership", "successor", types.ID(id).String(), "term", n.term)
+		n.logger.Info("transferring leadership", "successor", types.ID(id).String(), "term", n.term,
+			"isLagging", leader.IsLagging, "logStall", max(leader.WriteDuration, leader.ReadDuration))
 		n.raft.TransferLeader(id)
 	}
 }

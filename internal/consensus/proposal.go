@@ -36,6 +36,7 @@ func (n *Node) ProposeChange(caller status.Caller, change membership.Change, cal
 }
 
 func (n *Node) addProposal(proposed proposal.Proposal) {
+	proposed.QueueTime = n.config.Clock.ReadMonotonic()
 	proposed.IsUrgent = proposed.Kind == logentry.KindChange || proposal.IsUrgent(&proposed.Record, n.config.StateMachine.IsUrgentCommand)
 	switch isAdded, isFull := n.intake.addProposal(&proposed); {
 	case !isAdded:

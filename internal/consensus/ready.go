@@ -68,6 +68,9 @@ func (n *Node) trackEntries(entries []*raftpb.Entry) {
 		})
 	}
 	n.lastIndex = entries[len(entries)-1].GetIndex()
+	for _, entry := range entries {
+		n.metrics.stages.recordArrival(n.now, entry.GetIndex())
+	}
 	n.applies.unstable = append(n.applies.unstable, entries...)
 	n.applies.preparations.addEntries(entries)
 	n.wakePrepareWorker()

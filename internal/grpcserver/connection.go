@@ -132,9 +132,6 @@ func (c *connection) startDrain() {
 	}
 }
 
-// DrainConnection makes the client open a new connection for its next calls. Those in progress continue.
-func (s *Stream) DrainConnection() { s.connection.startDrain() }
-
 func (c *connection) announceDrain() {
 	c.state = stateAnnounced
 	_ = c.framer.WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil)

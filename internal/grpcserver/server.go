@@ -52,6 +52,8 @@ type Config struct {
 	ReserveRequest func(stream *Stream, sizeBytes int) (release func(), err error)
 	// ReservedMethod names a streaming method whose calls no other call can exclude from a connection.
 	ReservedMethod string
+	// CanServeRedirected is polled while a client of Stream.RedirectClient waits for its new connection.
+	CanServeRedirected func() bool
 	// RecordRefusal reports a call that ends with err before it reaches an interceptor. It must not block.
 	RecordRefusal func(method string, err error)
 	// OverloadError is the status of a call that exceeds a limit on all connections together.
@@ -87,7 +89,7 @@ type Server struct {
 	compressor gzipCompressor
 	link       linkState
 
-	reconnections reconnectionTable
+	reconnections, redirections reconnectionTable
 
 	incompleteCallCount, inputBytes, queuedBytes atomic.Int64
 	unaryCallCount, streamCount, unreadBytes     atomic.Int64
@@ -108,6 +110,7 @@ func NewServer(config Config) *Server {
 		HTTPHandler: http.NotFoundHandler(), config: config, metrics: newMetrics(config.Registerer),
 		methods: map[string]*method{}, connections: map[*connection]struct{}{}, runner: handlerRunner{calls: make(chan *Stream)},
 		reconnections: reconnectionTable{groups: map[string]*reconnectionGroup{}},
+		redirections:  reconnectionTable{groups: map[string]*reconnectionGroup{}},
 		batchSlots:    semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0) - 1)),
 	}
 }

@@ -13,6 +13,8 @@ const (
 	// outage of a client that loses its other endpoints while the server still reaches them.
 	maxHoldDuration  = 15 * time.Second
 	holdPollInterval = 100 * time.Millisecond
+	// maxRedirectDuration covers the 500 ms after which clientv3 replaces a stream of renewals, and its login.
+	maxRedirectDuration = time.Second
 	// reconnectTimeout is the time after a drain, or after the last reconnection, in which a host's next one is expected.
 	reconnectTimeout = time.Second
 )
@@ -67,19 +69,41 @@ func (t *reconnectionTable) matchConnection(now time.Time, address net.Addr) *re
 	}
 }
 
-// holdHandshake takes the mutex. It delays the first SETTINGS frame of a connection that replaces a shed one.
+// holdHandshake takes the mutex. It delays the first SETTINGS frame of a connection that replaces a shed or a
+// redirected one.
 func (c *connection) holdHandshake() {
-	epoch, startTime := c.server.getShedEpoch(), time.Now()
-	if epoch == 0 || c.socket.IsFromMember || c.socket.IsFromGateway {
+	if c.socket.IsFromMember || c.socket.IsFromGateway {
 		return
 	}
-	group := c.server.reconnections.matchConnection(startTime, c.accepted.RemoteAddr())
+	if epoch := c.server.getShedEpoch(); epoch != 0 {
+		hasEpochEnded := func() bool { return c.server.getShedEpoch() != epoch }
+		c.holdReconnection(&c.server.reconnections, maxHoldDuration, hasEpochEnded)
+	}
+	c.holdReconnection(&c.server.redirections, maxRedirectDuration, c.server.config.CanServeRedirected)
+}
+
+// RedirectClient makes the client send its next calls to its other endpoints. It drains the connection, whose calls
+// continue, and delays the handshake of its replacement until Config.CanServeRedirected returns true.
+func (s *Stream) RedirectClient() {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.flushAndUnlock()
+	if c.state == stateOpen {
+		c.server.redirections.expectConnection(time.Now(), c.accepted.RemoteAddr())
+		c.announceDrain()
+	}
+}
+
+// holdReconnection returns at once unless table expects this connection, and otherwise when isReleased returns true.
+func (c *connection) holdReconnection(table *reconnectionTable, maxDuration time.Duration, isReleased func() bool) {
+	startTime := time.Now()
+	group := table.matchConnection(startTime, c.accepted.RemoteAddr())
 	for isOpen := true; group != nil && isOpen && !group.isAmbiguous.Load(); {
 		time.Sleep(holdPollInterval)
 		c.mutex.Lock()
 		isOpen = c.state == stateOpen
 		c.mutex.Unlock()
-		if c.server.getShedEpoch() != epoch || time.Since(startTime) >= maxHoldDuration {
+		if isReleased() || time.Since(startTime) >= maxDuration {
 			return
 		}
 	}

@@ -51,6 +51,29 @@ func TestUndeleteOfNamespaceCoversClusterWideDependent(t *testing.T) {
 	require.Equal(t, []string{"create namespace/shop", "create clusterrole/shop"}, listDecisions(f.makePlan(client.SelectKey(namespaceKey), undelete)))
 }
 
+func TestUndeleteOfNamespaceCoversItsPodInAnotherNamespace(t *testing.T) {
+	f := startFixture(t)
+	owners := []metav1.OwnerReference{{APIVersion: "v1", Kind: "Namespace", Name: "shop", UID: "uid-shop"}}
+	newMetadata := func(name string) metav1.ObjectMeta {
+		metadata := newDependentMetadata(name)
+		metadata.Namespace, metadata.OwnerReferences = "other", owners
+		return metadata
+	}
+	f.putObject("/registry/namespaces/other", &corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: "other"}})
+	f.putObject("/registry/configmaps/other/settings", &corev1.ConfigMap{ObjectMeta: newMetadata("settings")})
+	f.putObject("/registry/pods/other/agent", &corev1.Pod{ObjectMeta: newMetadata("agent")})
+	for _, prefix := range []string{namespaceKey, "/registry/configmaps/other/", "/registry/pods/other/"} {
+		f.deletePrefix(prefix)
+	}
+	planned := f.makePlan(client.SelectKey(namespaceKey), undelete)
+	require.Equal(t, []string{"create namespace/shop", "create configmap/settings"}, listDecisions(planned),
+		"the expected failure did not occur: remove the skip, and the known issue")
+	require.Empty(t, planned.Omissions)
+	require.Equal(t, []string{"create pod/agent"},
+		listDecisions(f.makePlan(client.SelectKey("/registry/pods/other/agent"), undelete)))
+	t.Skip("expected failure: the plan for a Namespace reads no deleted Pod of another namespace")
+}
+
 func TestRewindOfOwnerListsSecretThatWasDeletedBeforeIt(t *testing.T) {
 	f := startFixture(t)
 	f.putObject(deploymentKey, newDeployment("web:1", 1))

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"k8s.io/apimachinery/pkg/api/meta"
@@ -99,6 +100,15 @@ func decodeJSON(key string, value []byte) (*Object, error) {
 // only a grace period.
 func (o *Object) IsTerminating() bool {
 	return o.Metadata.GetDeletionTimestamp() != nil || o.Metadata.GetDeletionGracePeriodSeconds() != nil
+}
+
+// HasThirdPartyFinalizer reports whether a finalizer is not one of Kubernetes. The receiver may be nil.
+func (o *Object) HasThirdPartyFinalizer() bool {
+	return o != nil && slices.ContainsFunc(o.Metadata.GetFinalizers(), func(name string) bool {
+		domain, _, _ := strings.Cut("."+name, "/")
+		return name != metav1.FinalizerDeleteDependents && name != metav1.FinalizerOrphanDependents &&
+			!strings.HasSuffix(domain, ".kubernetes.io") && !strings.HasSuffix(domain, ".k8s.io")
+	})
 }
 
 // convertTo fills target as encoding/json does, whichever encoding the object is stored in.

@@ -1,10 +1,14 @@
 package kube_test
 
 import (
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/api/resource"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -12,7 +16,10 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+	"github.com/voskar-cloud/revstore/internal/kube/scan"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
 const quotaKey, configMapPrefix = "/registry/resourcequotas/shop/limits", "/registry/configmaps/shop/"
@@ -88,6 +95,42 @@ func TestQuotaAdmitsRestoreWithoutNetIncreaseAndUndeleteOfItsNamespace(t *testin
 	plan = f.makePlan(client.SelectKey(namespaceKey), undelete)
 	require.Equal(t, []string{"create namespace/shop", "create resourcequota/limits", "create configmap/first"}, listDecisions(plan))
 	require.NoError(t, f.applyPlan(plan))
+}
+
+func TestQuotaDoesNotRereadEarlierBatches(t *testing.T) {
+	// A recreated Secret has a new UID, so its value is part of the request, and one of valueBytes fills a batch.
+	const secretPrefix, secretCount, valueBytes = "/registry/secrets/shop/", 5, 600 << 10
+	f := startFixture(t)
+	var receivedBytes atomic.Int64
+	countBytes := func(response proto.Message) ([]proto.Message, error) {
+		receivedBytes.Add(int64(proto.Size(response)))
+		return []proto.Message{response}, nil
+	}
+	endpoint := clustertest.StartProxy(t, f.client.Endpoints()[0], clustertest.ProxyHooks{FilterResponse: countBytes})
+	counted, err := client.New(clientv3.Config{Endpoints: []string{endpoint}})
+	require.NoError(t, err)
+	defer counted.Close()
+	f.store = scan.NewStore(counted, kube.DefaultPrefix)
+	countReceivedValues := func() int64 {
+		for index := range secretCount {
+			metadata := kubetest.NewMetadata(fmt.Sprint("secret-", index))
+			data := map[string][]byte{"value": make([]byte, valueBytes)}
+			f.putObject(secretPrefix+metadata.Name, &corev1.Secret{ObjectMeta: metadata, Data: data})
+		}
+		f.deletePrefix(secretPrefix)
+		plan := f.makePlan(client.SelectPrefix(secretPrefix), undelete)
+		receivedBytes.Store(0)
+		require.NoError(t, plan.ApplyInBatches(clustertest.NewContext(t), func(apply.Progress) {}))
+		require.EqualValues(t, secretCount, f.countKeys(secretPrefix))
+		f.deletePrefix(secretPrefix)
+		f.purgeHistory(f.putValue("/other", ""))
+		return receivedBytes.Load() / valueBytes
+	}
+	require.LessOrEqual(t, countReceivedValues(), int64(secretCount), "without a ResourceQuota")
+	f.putQuota("secrets", "100")
+	require.GreaterOrEqual(t, countReceivedValues(), int64(secretCount*(secretCount-1)/2),
+		"the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: under a ResourceQuota, the work of a rewind is quadratic in the number of its batches")
 }
 
 func TestRecreatedQuotaCountsDelayedWrite(t *testing.T) {

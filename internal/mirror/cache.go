@@ -53,6 +53,7 @@ type Cache struct {
 	follower mvcc.Follower
 	requests requestState
 	scans    suspendedScans
+	pages    sharedPages
 	metrics  metrics
 	// mirrors is replaced under applyMutex.
 	mirrors atomic.Pointer[mirrorSet]
@@ -99,6 +100,10 @@ func Open(config Config) (*Cache, error) {
 	c := &Cache{config: config, hub: watch.NewHub(config.Watch), retryTimes: map[rangeKey]time.Duration{}}
 	c.requests = requestState{demands: map[rangeKey]*demand{}, wake: make(chan struct{}, 1), progress: make(chan struct{})}
 	c.scans.scans = map[scanKey]*historyScan{}
+	c.pages = sharedPages{
+		Source: config.Source, clock: config.Clock, maxBytes: config.Memory.GetBytes(membudget.ReplayedEvents),
+		pages: map[string]func() (*deltapb.ReadEventsResponse, error){},
+	}
 	c.mirrors.Store(&mirrorSet{})
 	c.follower = mvcc.NewFollower(watchedObserver{c.hub, c}, config.Memory)
 	c.hub.SetSource(c.follower.Store)

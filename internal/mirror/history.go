@@ -107,8 +107,12 @@ func (v view) openScan(query storage.EventQuery) *historyScan {
 		scan = c.scans.takeScan(scanKey{newRangeKey(query.Keys), query.WithPrevious, query.MinRevision})
 	}
 	if scan == nil {
+		source := c.config.Source
+		if v.canUseCopies(query) {
+			source = &c.pages
+		}
 		// Zstandard takes several times as long as the read. A congested connection is compressed as a whole.
-		return &historyScan{pageReader: pageReader{config: &c.config, request: &deltapb.ReadEventsRequest{
+		return &historyScan{pageReader: pageReader{config: &c.config, source: source, request: &deltapb.ReadEventsRequest{
 			Selection:   wire.EncodeSelection(wire.Selection{Keys: kv.RangeSet{query.Keys.ShortenBounds(maxBoundBytes)}}),
 			MinRevision: int64(query.MinRevision), MaxRevision: int64(query.MaxRevision), AfterKey: query.AfterKey,
 			MaxBytes: int64(query.ReadAheadBytes), OmitPrevious: !query.WithPrevious, OmitCompression: true,

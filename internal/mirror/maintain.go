@@ -31,6 +31,7 @@ type revisionMark struct {
 func (c *Cache) Maintain() (hasMore bool, err error) {
 	c.evictRecentEvents()
 	c.scans.expireScans(c.config.Clock.ReadMonotonic())
+	c.pages.expirePages()
 	c.dropDisconnectedMirrors()
 	err = c.removeDroppedMirrors()
 	active := slices.DeleteFunc(slices.Clone(c.mirrors.Load().mirrors), (*mirror).isRetired)

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -91,9 +92,7 @@ func TestOmittedRevisionIsReadOnceForAllWatchers(t *testing.T) {
 	}
 	second.receiveAllEvents()
 	require.Equal(t, []int{deletedKeyCount, deletedKeyCount}, []int{first.eventCount, second.eventCount})
-	if callCount.Load() > 0 {
-		t.Skip("expected failure: each watcher of a proxy reads an omitted revision from the member")
-	}
+	require.Zero(t, callCount.Load())
 }
 
 func TestIdleWatcherOfProxySurvivesPurgeOfOtherRange(t *testing.T) {
@@ -136,4 +135,34 @@ func TestIdleWatcherSurvivesPurgeThatHidesChangedKeys(t *testing.T) {
 	nested.receiveAllEvents()
 	require.True(t, nested.isCompacted, unexpectedPassMessage)
 	t.Skip("expected failure: an idle watcher ends as compacted if its proxy was disconnected, or if a watched range around its key has changed")
+}
+
+func TestPagesOfOmittedRevisionExpireAndAreNotSharedAfterAnError(t *testing.T) {
+	f, first, _ := newOmissionFixture(t)
+	second := f.startWatcher(f.reference, allKeys, 0)
+	require.NoError(t, second.pollStream())
+	failed := f.startWatcher(f.reference, allKeys, 0)
+	require.NoError(t, failed.pollStream())
+	f.member.applyCommands(t, f.reference.deleteRange(allKeys))
+	require.NoError(t, f.exchangeMessages())
+	f.interceptCall = func() error { return errInjected }
+	var err error
+	for attempt := 0; attempt < 10 && err == nil; attempt++ {
+		err = failed.pollStream()
+	}
+	require.ErrorIs(t, err, errInjected)
+
+	var callCount atomic.Int64
+	f.interceptCall = func() error {
+		callCount.Add(1)
+		return nil
+	}
+	first.receiveAllEvents()
+	firstCallCount := callCount.Swap(0)
+	f.clock.now += time.Minute
+	_, err = f.Maintain()
+	require.NoError(t, err)
+	second.receiveAllEvents()
+	require.Equal(t, []int{deletedKeyCount, deletedKeyCount}, []int{first.eventCount, second.eventCount})
+	require.Equal(t, firstCallCount, callCount.Load())
 }

@@ -25,6 +25,7 @@ const (
 // intervals that will probably fit a page each, and requests the rest of an interval that did not.
 type pageReader struct {
 	config *Config
+	source Source
 	// request describes the events that no pending page covers.
 	request *deltapb.ReadEventsRequest
 	pending []pendingPage
@@ -61,7 +62,7 @@ func (r *pageReader) readPage(ctx context.Context) ([]*wire.DeltaEvent, error) {
 	page, err := next.waitForPage()
 	if err != nil && next.isReadAhead {
 		// The cause may have ended since.
-		page, err = fetchPage(ctx, r.config.Source, next.request)
+		page, err = fetchPage(ctx, r.source, next.request)
 	}
 	if err != nil {
 		return nil, err
@@ -102,7 +103,7 @@ func (r *pageReader) requestPages(ctx context.Context) {
 }
 
 func (r *pageReader) startPage(ctx context.Context, request *deltapb.ReadEventsRequest, isReadAhead bool) pendingPage {
-	source := r.config.Source
+	source := r.source
 	page := pendingPage{request, isReadAhead, sync.OnceValues(func() (eventPage, error) { return fetchPage(ctx, source, request) })}
 	if isReadAhead && r.config.StartReadAhead != nil {
 		r.config.StartReadAhead(func() { _, _ = page.waitForPage() }) // readPage gets the same result.

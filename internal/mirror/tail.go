@@ -85,7 +85,7 @@ func (l *Load) catchUp(ctx context.Context) error {
 
 func (l *Load) copyEvents(ctx context.Context, maxRevision kv.Revision) error {
 	keys := kv.RangeSet{l.keys}
-	reader := pageReader{config: &l.cache.config, request: &deltapb.ReadEventsRequest{
+	reader := pageReader{config: &l.cache.config, source: l.cache.config.Source, request: &deltapb.ReadEventsRequest{
 		Selection: wire.EncodeSelection(wire.Selection{Keys: keys, HeldKeys: keys}), MinRevision: int64(l.revision + 1), MaxRevision: int64(maxRevision),
 	}}
 	for reader.hasMorePages() {

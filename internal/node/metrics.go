@@ -1,18 +1,21 @@
 package node
 
 import (
+	"os"
 	"runtime"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/procfs"
 
 	"github.com/voskar-cloud/revstore/internal/buildinfo"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
-// registerProcessMetrics exports the build and the clock of a member or a proxy.
+// registerProcessMetrics exports the build, the clock and the processor time of a member or a proxy.
 func registerProcessMetrics(registerer prometheus.Registerer) {
 	factory := promauto.With(registerer)
 	factory.NewGauge(prometheus.GaugeOpts{
@@ -21,6 +24,31 @@ func registerProcessMetrics(registerer prometheus.Registerer) {
 	}).Set(1)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "revstore_time_seconds", Help: "The wall clock, in Unix time."},
 		func() float64 { return float64(time.Now().UnixMicro()) / 1e6 })
+	addCounter := func(name, help string, getSeconds func() float64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, getSeconds)
+	}
+	addCounter("revstore_cpu_user_seconds_total", "Processor time outside the kernel.",
+		func() float64 { return time.Duration(readUsage().Utime.Nano()).Seconds() })
+	addCounter("revstore_cpu_kernel_seconds_total", "Processor time in the kernel.",
+		func() float64 { return time.Duration(readUsage().Stime.Nano()).Seconds() })
+	addCounter("revstore_cpu_wait_seconds_total", "Time that runnable threads waited for a processor, on Linux.",
+		readProcessorWaitSeconds)
+}
+
+func readUsage() *syscall.Rusage {
+	usage := new(syscall.Rusage)
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, usage) // It fails only for invalid arguments.
+	return usage
+}
+
+// readProcessorWaitSeconds covers the existing threads. Go ends a thread only with a goroutine that is locked to it.
+func readProcessorWaitSeconds() (seconds float64) {
+	threads, _ := procfs.AllThreads(os.Getpid())
+	for _, thread := range threads {
+		statistics, _ := thread.Schedstat()
+		seconds += time.Duration(statistics.WaitingNanoseconds).Seconds()
+	}
+	return seconds
 }
 
 // registerSetupMetrics exports the settings of a member that "revctl doctor" checks.

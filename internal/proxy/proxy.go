@@ -14,12 +14,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/internal/deadline"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mirror"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/relay"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
-	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
@@ -95,7 +95,7 @@ func (p *Proxy) Execute(ctx context.Context, command []byte) (mvcc.Result, error
 
 // WaitForReadIndex returns once the store reflects every write that was acknowledged before the call.
 func (p *Proxy) WaitForReadIndex(ctx context.Context) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, status.RequestTimeout, rpctypes.ErrGRPCTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, deadline.GetTimeout(ctx), rpctypes.ErrGRPCTimeout)
 	defer cancel()
 	return p.WaitForBarrier(ctx)
 }

@@ -18,6 +18,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/deadline"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/relay/reads"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
@@ -74,11 +75,14 @@ func passMetadata(ctx context.Context) context.Context {
 }
 
 func (f *Forwarder) newOutgoingContext(ctx context.Context) context.Context {
+	key, clientID := rpcmeta.SharedConnectionKey, uint64(0)
 	if f.marksCalls {
-		clientID := fmt.Sprint(admission.GetClient(ctx).ID)
-		return metadata.AppendToOutgoingContext(passCaller(ctx), rpcmeta.ForwardedKey, clientID)
+		key = rpcmeta.ForwardedKey
 	}
-	return metadata.AppendToOutgoingContext(passCaller(ctx), rpcmeta.SharedConnectionKey, "true")
+	if client := admission.GetClient(ctx); client != nil {
+		clientID = client.ID
+	}
+	return metadata.AppendToOutgoingContext(passCaller(ctx), key, fmt.Sprint(clientID))
 }
 
 // ForwardUnary repeats an incoming call on the current session, and returns the encoded response. If that exceeds
@@ -86,6 +90,7 @@ func (f *Forwarder) newOutgoingContext(ctx context.Context) context.Context {
 func (f *Forwarder) ForwardUnary(
 	ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int,
 ) (response mem.BufferSlice, err error) {
+	ctx = deadline.StartCall(ctx, time.Now())
 	if !f.marksCalls { // Otherwise each client has its own quota on the server.
 		err = f.acquireCallSlot(ctx)
 		if err != nil {
@@ -94,17 +99,22 @@ func (f *Forwarder) ForwardUnary(
 		defer f.callSlots.Release(1)
 	}
 	ctx = f.newOutgoingContext(ctx)
-	err = f.RunUnaryCall(ctx, request, isIdempotent, func(ctx context.Context, session *upstream.Session) error {
+	err = f.RunRequest(ctx, request, isIdempotent, func(session *upstream.Session) error {
 		return session.Connection.Invoke(ctx, method, request, &response, grpc.MaxCallRecvMsgSize(maxResponseBytes))
 	})
-	return response, convertSizeError(err, maxResponseBytes)
+	err = convertSizeError(err, maxResponseBytes)
+	if _, isOversized := errors.AsType[status.ResponseSizeError](err); isIdempotent && (err == nil || isOversized) {
+		// The caller repeats an oversized or stale read, and the transfer must not count toward its next barrier.
+		deadline.RestartCall(ctx)
+	}
+	return response, err
 }
 
-// acquireCallSlot refuses a call that has waited for status.RequestTimeout, or that IsQueuedCallExpired reports. Each
+// acquireCallSlot refuses a call that has waited almost until its deadline, or that IsQueuedCallExpired reports. Each
 // group of calls would otherwise add the time that it takes to fail to the wait of all later ones.
 func (f *Forwarder) acquireCallSlot(ctx context.Context) error {
 	startTime := time.Now()
-	ctx, cancel := context.WithTimeoutCause(ctx, status.RequestTimeout, rpctypes.ErrGRPCRequestTooManyRequests)
+	ctx, cancel := context.WithTimeoutCause(ctx, deadline.GetQueueTimeout(ctx), rpctypes.ErrGRPCRequestTooManyRequests)
 	defer cancel()
 	if f.callSlots.Acquire(ctx, 1) != nil {
 		return context.Cause(ctx)

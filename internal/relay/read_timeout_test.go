@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/deadline"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
@@ -50,23 +51,23 @@ func (m *fakeMember) Subscribe(stream deltapb.Delta_SubscribeServer) (err error)
 	return err
 }
 
-func (m *fakeMember) Range(_ context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
+func (m *fakeMember) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
 	if request.CountOnly && len(request.RangeEnd) > 0 {
 		return &pb.RangeResponse{Header: &pb.ResponseHeader{Revision: 1}}, nil // It precedes the loss of the quorum.
 	}
 	if m.isQuorumLost.Load() && !request.Serializable {
-		time.Sleep(status.RequestTimeout)
+		time.Sleep(deadline.GetTimeout(deadline.StartCall(ctx, time.Now())))
 		return nil, rpctypes.ErrGRPCTimeout
 	}
 	time.Sleep(slowResponseDuration)
-	return &pb.RangeResponse{}, nil
+	return &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Key: request.Key}}}, nil
 }
 
 // RangeStream sends one key, and ends after slowResponseDuration. With KeysOnly, its barrier precedes the loss of the
 // quorum.
 func (m *fakeMember) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
 	if m.isQuorumLost.Load() && !request.Serializable && !request.KeysOnly {
-		time.Sleep(status.RequestTimeout)
+		time.Sleep(deadline.GetTimeout(deadline.StartCall(stream.Context(), time.Now())))
 		return rpctypes.ErrGRPCTimeout
 	}
 	defer time.Sleep(slowResponseDuration)
@@ -138,6 +139,25 @@ func TestMovedReadWaitsBeyondTimeoutForSlowResponse(t *testing.T) {
 		duration, err := runMovedRead(t, isSerializable, newForwardedRange(isSerializable))
 		require.NoError(t, err, "isSerializable=%t", isSerializable)
 		require.Greater(t, duration, slowResponseDuration, "isSerializable=%t", isSerializable)
+	}
+}
+
+func TestResponseRestartsDeadlineOfRepeatedRead(t *testing.T) {
+	request := &pb.RangeRequest{Key: make([]byte, 100)}
+	for _, maxResponseBytes := range []int{10, 1000} {
+		var elapsed time.Duration
+		_, err := runMovedRead(t, false, func(ctx context.Context, link *Forwarder) error {
+			ctx = deadline.StartCall(ctx, time.Now())
+			_, err := link.ForwardUnary(ctx, pb.KV_Range_FullMethodName, request, true, maxResponseBytes)
+			elapsed = time.Since(deadline.GetStartTime(ctx))
+			return err
+		})
+		if maxResponseBytes < len(request.Key) {
+			require.ErrorAs(t, err, new(status.ResponseSizeError))
+		} else {
+			require.NoError(t, err)
+		}
+		require.Zero(t, elapsed, "maxResponseBytes=%d", maxResponseBytes)
 	}
 }
 

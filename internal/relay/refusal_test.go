@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"context"
 	"crypto/tls"
 	"log/slog"
 	"net/url"
@@ -15,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/upstream"
@@ -55,26 +53,4 @@ func TestPeerForwarderDoesNotConnectForCallThatWasAlreadyForwarded(t *testing.T)
 	_, err := standby.ForwardUnary(ctx, pb.KV_Put_FullMethodName, &pb.PutRequest{}, false, 1<<20)
 	require.ErrorIs(t, err, status.ErrWriteNotSent)
 	require.Nil(t, standby.link)
-}
-
-func TestScansOfOneClientLeaveCallSlotsForOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		link, ctx := NewForwarder(upstream.Config{}), admission.WithClient(t.Context(), admission.NewClient())
-		request := &pb.RangeRequest{
-			Key: []byte("a"), RangeEnd: []byte("b"), Limit: 1, SortTarget: pb.RangeRequest_VALUE,
-		}
-		for range maxForwardedCallCount {
-			go func() { _, _ = link.ForwardUnary(ctx, pb.KV_Range_FullMethodName, request, true, 1<<10) }()
-		}
-		synctest.Wait()
-		otherContext, cancel := context.WithTimeout(
-			admission.WithClient(t.Context(), admission.NewClient()), time.Millisecond,
-		)
-		defer cancel()
-		require.Error(
-			t, link.acquireCallSlot(otherContext),
-			"the expected failure did not occur: remove the skip, and the known issue",
-		)
-	})
-	t.Skip("expected failure: the expensive calls of one client take every slot, and the member serves them in order")
 }

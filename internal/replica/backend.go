@@ -12,6 +12,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
+	"github.com/voskar-cloud/revstore/internal/deadline"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
@@ -43,28 +44,30 @@ func convertError(err error) error {
 	return err
 }
 
-// awaitResult starts an asynchronous request and waits for its callback.
-func awaitResult[Value any](ctx context.Context, start func(callback func(Value, error))) (value Value, err error) {
+// awaitResult starts an asynchronous request and waits for its callback, at most until the deadline of a relayed call.
+func awaitResult[Value any](ctx context.Context, start func(context.Context, func(Value, error))) (Value, error) {
 	type result struct {
 		value Value
 		err   error
 	}
-	results := make(chan result, 1)
-	start(func(value Value, err error) { results <- result{value, err} })
-	select {
-	case received := <-results:
-		return received.value, convertError(received.err)
-	case <-ctx.Done():
-		if errors.Is(context.Cause(ctx), status.ErrReadStalled) {
-			return value, status.ErrReadStalled
+	return deadline.RunWait(ctx, func(ctx context.Context) (value Value, err error) {
+		results := make(chan result, 1)
+		start(ctx, func(value Value, err error) { results <- result{value, err} })
+		select {
+		case received := <-results:
+			return received.value, convertError(received.err)
+		case <-ctx.Done():
+			if errors.Is(context.Cause(ctx), status.ErrReadStalled) {
+				return value, status.ErrReadStalled
+			}
+			return value, ctx.Err()
 		}
-		return value, ctx.Err()
-	}
+	})
 }
 
 // Execute appends command to the log and returns its result once this member has applied it.
 func (r *Replica) Execute(ctx context.Context, command []byte) (mvcc.Result, error) {
-	return awaitResult(ctx, func(callback func(mvcc.Result, error)) {
+	return awaitResult(ctx, func(ctx context.Context, callback func(mvcc.Result, error)) {
 		r.QueueProposal(ctx, command, callback)
 		r.FlushProposals()
 	})
@@ -78,8 +81,10 @@ func (r *Replica) QueueProposal(caller status.Caller, command []byte, callback f
 	r.proposeUntil(r.config.Clock.ReadMonotonic()+proposalRetryTimeout, caller, command, callback)
 }
 
-// proposeUntil repeats a command that the put limit has refused, if the limit rises before the monotonic deadline.
-func (r *Replica) proposeUntil(deadline time.Duration, caller status.Caller, command []byte, callback func(mvcc.Result, error)) {
+// proposeUntil repeats a command that the put limit has refused, if the limit rises before the monotonic endTime.
+func (r *Replica) proposeUntil(
+	endTime time.Duration, caller status.Caller, command []byte, callback func(mvcc.Result, error),
+) {
 	err := r.checkWritable()
 	if err != nil {
 		callback(mvcc.Result{}, err)
@@ -93,13 +98,13 @@ func (r *Replica) proposeUntil(deadline time.Duration, caller status.Caller, com
 			callback(mvcc.Result{}, convertError(err))
 		case r.supervisor.divergence.isUnconfirmed.Load():
 			callback(mvcc.Result{}, convertError(consensus.ErrUnknownOutcome))
-		case errors.Is(result.Err, mvcc.ErrPutLimit) && r.config.Clock.ReadMonotonic() < deadline:
+		case errors.Is(result.Err, mvcc.ErrPutLimit) && r.config.Clock.ReadMonotonic() < endTime:
 			resume := func(isRaised bool) {
 				switch callerErr := caller.Err(); {
 				case callerErr != nil:
 					callback(mvcc.Result{}, callerErr)
 				case isRaised:
-					r.proposeUntil(deadline, caller, command, callback)
+					r.proposeUntil(endTime, caller, command, callback)
 					r.FlushProposals()
 				default:
 					callback(mvcc.Result{Err: mvcc.ErrPutLimit}, nil)
@@ -133,7 +138,7 @@ func (r *Replica) WaitForReadIndex(ctx context.Context) error {
 		ctx, cancel = context.WithTimeoutCause(ctx, r.config.ElectionTimeout, status.ErrReadStalled)
 		defer cancel()
 	}
-	_, err := awaitResult(ctx, func(callback func(any, error)) {
+	_, err := awaitResult(ctx, func(ctx context.Context, callback func(any, error)) {
 		r.node.RequestReadBarrier(ctx, func(err error) { callback(nil, err) })
 	})
 	return err

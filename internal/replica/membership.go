@@ -44,7 +44,7 @@ func importMembers(members []*pb.Member) []membership.Member {
 }
 
 func (r *Replica) changeMembership(ctx context.Context, operation membership.Operation, member membership.Member) error {
-	_, err := awaitResult(ctx, func(callback func(any, error)) {
+	_, err := awaitResult(ctx, func(ctx context.Context, callback func(any, error)) {
 		r.node.ProposeChange(ctx, membership.Change{Operation: operation, Member: member}, func(err error) { callback(nil, err) })
 	})
 	return err

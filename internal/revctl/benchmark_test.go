@@ -211,6 +211,7 @@ func BenchmarkLargeStore(b *testing.B) {
 		{"PlanOldNamespaceUndelete", "undelete ns/team-2 --dry-run", "Plan: 1 create", nil},
 		{"PlanCancellation", "undelete ns/team-8 --cancel-deletion --dry-run", "990 create, 11 update", nil},
 		{"PlanOverwrite", "restore ns/team-9 --overwrite-recreated --dry-run --at " + since, " 1000 update", reinstall},
+		{"PlanNamespaceUndelete", "undelete ns/team-0 --dry-run", "Plan: 10001 create", deleteNamespace},
 		{"UndeleteNamespace", "undelete ns/team-0 --wait 0", "Applied 10001 changes", deleteNamespace},
 		{"RestoreNamespace", "restore ns/team-0 --wait 0 --at " + since, "Applied 10000 changes", updateNamespace},
 	} {

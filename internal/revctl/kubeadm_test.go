@@ -50,6 +50,7 @@ func TestKubeadmRestoreSelectsOnePointOfArchive(t *testing.T) {
 		"--nodes=cp1=10.0.0.1,cp2=10.0.0.2", "--image-repository=r")
 	const restore = "revctl snapshot restore --archive s3://bucket/a --at 2026-01-02T03:00:00Z --data-dir "
 	require.Contains(t, result.stdout, "revctl archive status s3://bucket/a\n")
+	require.Contains(t, result.stdout, "--replaces-cluster")
 	require.Contains(t, result.stdout, restore+`"$directory/data"`)
 	require.Contains(t, result.stdout,
 		restore+`/var/lib/revstore --voters 2 --revision "${REVISION:?}" --point "${POINT:?}"`)

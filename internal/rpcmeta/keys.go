@@ -10,7 +10,10 @@ const (
 	// ForwardedKey marks a call that another member has forwarded. Its value identifies that member's client.
 	ForwardedKey = "revstore-forwarded"
 	// SharedConnectionKey marks a call whose connection also carries the calls of other clients, as a proxy's does.
+	// Each proxy appends a value that identifies its client. One of c534272 appends "true".
 	SharedConnectionKey = "revstore-shared-connection"
+	// ElapsedKey holds the milliseconds that a call has waited on its relays. See package deadline.
+	ElapsedKey = "revstore-elapsed-ms"
 	// RenewalPathKey marks a half-closed call with a batch of lease renewals. Each relay appends its id.
 	RenewalPathKey = "revstore-renewal-path"
 	// RenewalProbeKey marks such a call that only asks for a read barrier. It renews lease 0, which never exists, so a

@@ -14,6 +14,15 @@ func HasKey(ctx context.Context, key string) bool {
 	return len(metadata.ValueFromIncomingContext(ctx, key)) > 0
 }
 
+// GetRelayedClientID tells apart the clients of the proxy that has sent an incoming call. It is empty without a proxy.
+func GetRelayedClientID(ctx context.Context) string {
+	values := metadata.ValueFromIncomingContext(ctx, SharedConnectionKey)
+	if len(values) == 0 {
+		return ""
+	}
+	return values[len(values)-1]
+}
+
 // RequiresLeader reports whether the client of an incoming call has used clientv3.WithRequireLeader.
 func RequiresLeader(ctx context.Context) bool {
 	values := metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey)

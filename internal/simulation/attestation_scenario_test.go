@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/consensus/absence"
 	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
 )
 
@@ -100,6 +101,32 @@ func TestScenarioRevisionJumpsAfterLossDespiteRestart(t *testing.T) {
 		release(matchNone)
 		requireProgress(c, members[1:]...)
 		require.Greater(t, c.history.jumpRevision, wallClockEpoch.UnixMicro())
+	})
+}
+
+func TestScenarioRemovalIsLostWithAttestedMembers(t *testing.T) {
+	runMembershipScenario(t, 7, func(c *cluster, members []*member) {
+		stopClients(c)
+		removed, lost, wiped, outdated := members[0], members[1:3], members[3:5], members[5:]
+		stopMembers(outdated...)
+		c.removeMember(removed, removed)
+		requireCondition(c, "the removed member exits", func() bool { return removed.downUntil == never })
+		stopMembers(wiped...)
+		for index := range lost {
+			c.eraseDisk(wiped[index])
+			c.loseMember(lost[index])
+		}
+		startMembers(members[3:]...)
+		for _, m := range members[3:] {
+			requireAdvice(c, m, lossAdvice)
+		}
+		for _, m := range members[3:] {
+			requireLossAttestation(c, m)
+		}
+		requireProgress(c, members[3:]...)
+		c.runFor(2 * absence.Timeout)
+		require.Contains(t, c.membership.AbsentIDs, removed.raftID)
+		require.Nil(t, removed.process)
 	})
 }
 

@@ -38,6 +38,12 @@ func (h *history) allowLoss(m *member) {
 	if !slices.ContainsFunc(c.members, func(other *member) bool { return other.isLost }) {
 		h.minBaseRevision = max(h.minBaseRevision, h.observedRevision)
 	}
+	// A member that has exited as removed is unreachable, so it is attested as lost. Its removal can be lost too.
+	for _, id := range c.membership.RemovedIDs {
+		if removed := c.getMember(id); removed.downUntil == never {
+			removed.isLost = true
+		}
+	}
 }
 
 func (h *history) isAfterJump(revision int64) bool {

@@ -92,3 +92,17 @@ func TestScenarioFailedTransferIsRepeatedAfterDelay(t *testing.T) {
 		requireLeader(c, members[1:]...)
 	})
 }
+
+func TestScenarioLeaderWaitsForApplyOfMajority(t *testing.T) {
+	t.Skip("expected failure: the leader appends at the rate of its own apply, whatever the backlog of a majority")
+	runSlowScenario(t, make([]int32, 5), func(c *cluster, members []*member) {
+		store := members[0].process.replica.GetStore()
+		stallApply(8*time.Second, members[2:]...)
+		c.runFor(5 * time.Second)
+		expectedRevision := store.GetRevision()
+		c.runFor(2 * time.Second)
+		if revision := store.GetRevision(); revision != expectedRevision {
+			c.reportViolation("revision rose from %d to %d while a majority was 5s behind", expectedRevision, revision)
+		}
+	})
+}

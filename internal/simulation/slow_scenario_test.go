@@ -140,6 +140,20 @@ func TestScenarioEqualSlownessKeepsLeaderAndClients(t *testing.T) {
 	})
 }
 
+// The stall of apply stands for the leader's work, which takes no simulated time.
+func TestScenarioLaggingLeaderOfStarvedVotersKeepsLeading(t *testing.T) {
+	runSlowScenario(t, make([]int32, 3), func(c *cluster, members []*member) {
+		for _, m := range members {
+			c.throttleMember(m, 10, longOutage)
+		}
+		stallApply(5*time.Second, members[0])
+		requireStableLeader(c, members[0], getTerm(members[0]), 4500*time.Millisecond)
+		if members[0].process.replica.GetStatus().IsServing {
+			c.reportViolation("leader %d serves, expected it to lag", members[0].id)
+		}
+	})
+}
+
 func TestScenarioSinglePauseIsNoSlowness(t *testing.T) {
 	runSlowScenario(t, make([]int32, 3), func(c *cluster, members []*member) {
 		members[1].pausedUntil = c.now + 2*time.Second
@@ -185,4 +199,19 @@ func TestScenarioLeadershipReturnsToHighestPriority(t *testing.T) {
 		requireLeader(c, second)
 		requireStableLeader(c, second, getTerm(second), 5*time.Second)
 	})
+}
+
+// This test is expected to fail: see journal/slow-members.md.
+func TestSentWriteOfSlowMemberIsAnsweredBeforeItsBacklog(t *testing.T) {
+	runSlowScenario(t, make([]int32, 3), func(c *cluster, members []*member) {
+		stallApply(3*time.Second, members[1])
+		isAcknowledged := startWrite(c, members[1])
+		requireWrite(c, members[2])
+		requireShedding(c, time.Second, members[1])
+		if c.runUntil(1500*time.Millisecond, func() bool { return *isAcknowledged }) {
+			c.reportViolation("the expected failure did not occur: remove the skip, and the known issue")
+		}
+		requireCondition(c, "the write is acknowledged", func() bool { return *isAcknowledged })
+	})
+	t.Skip("expected failure: a slow member answers a committed write only after it has applied its backlog")
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,6 +14,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/deadline"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -32,14 +32,27 @@ var ErrSessionEnded = grpcstatus.Error(codes.Unavailable, "revstore: the connect
 // RunCall runs call on the current session. It repeats it on another if the server refused it unexecuted or, with
 // isIdempotent, was unavailable in any way.
 func (l *FailoverClient) RunCall(ctx context.Context, isIdempotent bool, call func(*Session) error) error {
-	startTime := time.Now()
+	return l.runAttempts(ctx, isIdempotent, false, call)
+}
+
+// RunRequest is RunCall for a call with request. A linearizable read waits for another session only until its deadline.
+func (l *FailoverClient) RunRequest(
+	ctx context.Context, request any, isIdempotent bool, call func(*Session) error,
+) error {
+	return l.runAttempts(ctx, isIdempotent, isIdempotent && needsQuorum(request), call)
+}
+
+func (l *FailoverClient) runAttempts(
+	ctx context.Context, isIdempotent, isLinearizableRead bool, call func(*Session) error,
+) error {
+	retryEndTime := time.Now().Add(min(retryPeriod, deadline.GetTimeout(ctx)))
 	for attemptCount := 1; ; attemptCount++ {
-		session, err := l.AcquireSession(ctx)
+		session, err := l.acquireAttemptSession(ctx, isLinearizableRead && attemptCount > 1)
 		if err != nil {
 			return err
 		}
 		err = session.runAttempt(ctx, isIdempotent, call)
-		canRetryRefusal := time.Since(startTime) < retryPeriod
+		canRetryRefusal := time.Now().Before(retryEndTime)
 		switch {
 		case attemptCount == MaxCallAttempts:
 			return err
@@ -65,47 +78,11 @@ func (l *FailoverClient) RunCall(ctx context.Context, isIdempotent bool, call fu
 	}
 }
 
-// RunUnaryCall is RunCall for a call with request. Each server starts its own timeout, so a linearizable read whose
-// first session has ended fails status.RequestTimeout after its start. That requires hasLostQuorum, since a large
-// response can take longer on a slow link.
-func (l *FailoverClient) RunUnaryCall(
-	ctx context.Context, request any, isIdempotent bool, call func(context.Context, *Session) error,
-) error {
-	if !isIdempotent || !needsQuorum(request) {
-		return l.RunCall(ctx, isIdempotent, func(session *Session) error { return call(ctx, session) })
+func (l *FailoverClient) acquireAttemptSession(ctx context.Context, endsAtDeadline bool) (*Session, error) {
+	if endsAtDeadline {
+		return deadline.RunWait(ctx, l.AcquireSession)
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	stopTimer := l.StartReadTimer(cancel)
-	defer stopTimer()
-	return l.RunCall(ctx, true, func(session *Session) error { return ConvertReadTimeout(ctx, call(ctx, session)) })
-}
-
-// StartReadTimer calls cancel once status.RequestTimeout has passed, the current session has ended, and hasLostQuorum
-// is true.
-func (l *FailoverClient) StartReadTimer(cancel context.CancelCauseFunc) (stopTimer func()) {
-	var isStopped atomic.Bool
-	firstSession := l.current.Load().session
-	timer := time.AfterFunc(status.RequestTimeout, func() {
-		for ; !isStopped.Load(); time.Sleep(deltapb.HeartbeatInterval) {
-			if !firstSession.isOpen() && l.hasLostQuorum() {
-				cancel(rpctypes.ErrGRPCTimeout)
-				return
-			}
-		}
-	})
-	return func() {
-		isStopped.Store(true)
-		timer.Stop()
-	}
-}
-
-// ConvertReadTimeout replaces an err that is not nil if StartReadTimer has canceled ctx.
-func ConvertReadTimeout(ctx context.Context, err error) error {
-	if err != nil && errors.Is(context.Cause(ctx), rpctypes.ErrGRPCTimeout) {
-		return rpctypes.ErrGRPCTimeout
-	}
-	return err
+	return l.AcquireSession(ctx)
 }
 
 func (s *Session) runAttempt(ctx context.Context, isIdempotent bool, call func(*Session) error) (err error) {

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/voskar-cloud/revstore/internal/deadline"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
@@ -75,6 +76,7 @@ func (c *Config) newConnection(endpoint url.URL, options ...grpc.DialOption) (*g
 	}
 	return grpc.NewClient("passthrough:///"+endpoint.Host, append(append(c.buildIdentityOptions(), options...),
 		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithPerRPCCredentials(deadline.OutgoingMetadata{}),
 		grpc.WithStaticStreamWindowSize(StreamWindowBytes),
 		grpc.WithStaticConnWindowSize(ConnectionWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.ForceCodecV2(wire.Codec{})),

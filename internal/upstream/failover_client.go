@@ -68,9 +68,7 @@ type FailoverClient struct {
 	awaited      awaitedProxies
 	// leaderTime is the monotonic time of the last byte from a current session with a leader, or of the link's
 	// creation.
-	leaderTime atomic.Int64
-	// quorumTime is the last leaderTime at which reachesLeader was true, or the time of the link's creation.
-	quorumTime                               atomic.Int64
+	leaderTime                               atomic.Int64
 	sessionCount, returnCount, receivedBytes prometheus.Counter
 }
 
@@ -95,7 +93,6 @@ func NewFailoverClient(config Config) *FailoverClient {
 		Name: "revstore_upstream_received_bytes_total", Help: "Bytes read from the connections to upstream servers.",
 	})
 	link.leaderTime.Store(readMonotonicNanos())
-	link.quorumTime.Store(readMonotonicNanos())
 	link.current.Store(&sessionSlot{replaced: make(chan struct{})})
 	return link
 }

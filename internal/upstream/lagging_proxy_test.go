@@ -2,7 +2,6 @@ package upstream
 
 import (
 	"context"
-	"math"
 	"net"
 	"net/url"
 	"testing"
@@ -91,24 +90,6 @@ func TestLaggingProxyReplacesStalledSessionOnceThatEnds(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.True(t, selected.hasLeader())
 	})
-}
-
-func TestOnlyProxyWithBacklogReachesLeaderWithoutBarrier(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		hopCount                 uint32
-		isIntermediate, expected bool
-	}{"proxy with backlog": {1, true, true}, "proxy without backlog": {1, false, false}, "member": {0, true, false}} {
-		link, session := NewFailoverClient(Config{}), newFakeSession(t, testCase.hopCount)
-		link.current.Store(&sessionSlot{session: session})
-		session.isIntermediate.Store(testCase.isIntermediate)
-		session.liveness.receiveTime.Store(math.MaxInt64)
-		for _, isStalled := range []bool{false, true} {
-			session.liveness.isStalled.Store(isStalled)
-			require.Equal(t, testCase.expected, link.reachesLeader(), name)
-		}
-		session.liveness.receiveTime.Store(readMonotonicNanos() - int64(silenceTimeout))
-		require.False(t, link.reachesLeader(), name)
-	}
 }
 
 func TestLinkDoesNotReturnToLaggingProxy(t *testing.T) {

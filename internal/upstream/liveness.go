@@ -62,17 +62,8 @@ func (s *Session) recordReceive() {
 // recordLeaderTime follows each read from the connection of session.
 func (l *FailoverClient) recordLeaderTime(session *Session) {
 	if l.current.Load().session == session && session.hasLeader() {
-		now := readMonotonicNanos()
-		l.leaderTime.Store(now)
-		if l.reachesLeader() {
-			l.quorumTime.Store(now)
-		}
+		l.leaderTime.Store(readMonotonicNanos())
 	}
-}
-
-// hasLostQuorum reports that reachesLeader has been false for retryPeriod, which exceeds a change of the server.
-func (l *FailoverClient) hasLostQuorum() bool {
-	return !l.reachesLeader() && time.Duration(readMonotonicNanos()-l.quorumTime.Load()) >= retryPeriod
 }
 
 // waitUntilResponsive holds a write back from a server that may have gone silent. Once sent there, the write would have
@@ -206,28 +197,6 @@ func (s *Session) waitForFirstBarrier() error {
 
 // canServe reports whether the server has a leader and is not stalled. s may be nil.
 func (s *Session) canServe() bool { return s.hasLeader() && !s.liveness.isStalled.Load() }
-
-// reachesLeader requires a recent byte, and a confirmed read barrier, which a server that only hears its leader cannot
-// give. A proxy with a backlog is exempt: its barriers wait for that backlog, and its forwarded reads do not.
-func (l *FailoverClient) reachesLeader() bool {
-	session := l.current.Load().session
-	if !session.hasLeader() ||
-		time.Duration(readMonotonicNanos()-session.liveness.receiveTime.Load()) >= silenceTimeout/2 {
-		return false
-	}
-	if session.isProxy() && session.isIntermediate.Load() {
-		return true
-	}
-	if !session.canServe() {
-		return false
-	}
-	select {
-	case <-session.liveness.firstBarrierCompleted:
-		return true
-	default:
-		return false
-	}
-}
 
 // RecordSubscriptionError ends a session whose server keeps its heartbeats going, but refuses further subscriptions.
 func (s *Session) RecordSubscriptionError(err error) {

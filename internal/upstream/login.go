@@ -11,8 +11,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
@@ -40,7 +42,11 @@ type TokenSource struct {
 	// MaxAge, if not zero, is the age at which a token is replaced although no call was denied.
 	MaxAge time.Duration
 
-	mutex sync.Mutex // Guards the fields below, and is held during a call of Authenticate.
+	// loginSlot admits one call of Authenticate. Unlike a mutex, it lets the waiting calls return at their deadline.
+	loginSlot     *semaphore.Weighted
+	loginSlotOnce sync.Once
+
+	mutex sync.Mutex // Guards the fields below.
 	// token is empty if authentication was disabled at issueTime, which is zero if it must be replaced.
 	token     string
 	issueTime time.Time
@@ -59,18 +65,32 @@ func (t *TokenSource) getToken(ctx context.Context, connection grpc.ClientConnIn
 	if t.User == "" {
 		return "", nil
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if !t.issueTime.IsZero() && (t.MaxAge == 0 || time.Since(t.issueTime) < t.MaxAge) {
-		return t.token, nil
+	if token, isValid := t.getValidToken(); isValid {
+		return token, nil
+	}
+	t.loginSlotOnce.Do(func() { t.loginSlot = semaphore.NewWeighted(1) })
+	if err := t.loginSlot.Acquire(ctx, 1); err != nil {
+		return "", grpcstatus.FromContextError(err).Err()
+	}
+	defer t.loginSlot.Release(1)
+	if token, isValid := t.getValidToken(); isValid {
+		return token, nil
 	}
 	request := &pb.AuthenticateRequest{Name: t.User, Password: t.Password}
 	response, err := pb.NewAuthClient(connection).Authenticate(metadata.NewOutgoingContext(ctx, nil), request)
 	if err != nil && !errors.Is(err, rpctypes.ErrGRPCAuthNotEnabled) {
 		return "", err
 	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	t.token, t.issueTime = response.GetToken(), time.Now()
 	return t.token, nil
+}
+
+func (t *TokenSource) getValidToken() (token string, isValid bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.token, !t.issueTime.IsZero() && (t.MaxAge == 0 || time.Since(t.issueTime) < t.MaxAge)
 }
 
 // RecordResult reports whether err may be due to the token of ctx, which is then replaced. The denial of a relayed

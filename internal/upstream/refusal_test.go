@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -13,7 +14,7 @@ func TestCongestedTxnStreamRefusesCommandsUntilBatchIsSent(t *testing.T) {
 	stream := &txnStream{maxUnsentBytes: minUnsentBytes, wake: make(chan struct{}, 1), pending: map[uint64]chan<- txnResult{}}
 	command := make([]byte, maxBatchBytes)
 	addTxn := func() error {
-		_, err := stream.addTxn(nil, nil, command, nil)
+		_, err := stream.addTxn(nil, nil, command, time.Now(), nil)
 		return err
 	}
 	for range minUnsentBytes / len(command) {
@@ -27,7 +28,7 @@ func TestCongestedTxnStreamRefusesCommandsUntilBatchIsSent(t *testing.T) {
 func TestCanceledTxnIsNeverSentAndSentOnesAreBounded(t *testing.T) {
 	stream := &txnStream{maxUnsentBytes: minUnsentBytes, wake: make(chan struct{}, 1), pending: map[uint64]chan<- txnResult{}}
 	for range maxSentTxnCount + 2 {
-		_, err := stream.addTxn(nil, nil, []byte("command"), make(chan txnResult, 1))
+		_, err := stream.addTxn(nil, nil, []byte("command"), time.Now(), make(chan txnResult, 1))
 		require.NoError(t, err)
 	}
 	require.Len(t, stream.takeBatch().Txns, maxSentTxnCount)

@@ -15,6 +15,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/auth"
+	"github.com/voskar-cloud/revstore/internal/deadline"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -59,7 +60,8 @@ type txnStream struct {
 
 type unsentTxn struct {
 	*deltapb.Txn
-	client *admission.Client
+	client    *admission.Client
+	startTime time.Time
 }
 
 type txnResult struct {
@@ -70,11 +72,11 @@ type txnResult struct {
 // ExecuteTxn sends a command of deltapb.Txn, and returns the serialized TxnResponse. If ctx ends first, it withdraws the
 // command from its queue, or from that of the server.
 func (l *FailoverClient) ExecuteTxn(callerCtx context.Context, command []byte) (response []byte, err error) {
-	ctx, cancel := context.WithTimeoutCause(callerCtx, status.RequestTimeout, rpctypes.ErrGRPCTimeout)
+	ctx, cancel := context.WithTimeoutCause(callerCtx, deadline.GetTimeout(callerCtx), rpctypes.ErrGRPCTimeout)
 	defer cancel()
-	results, startTime := make(chan txnResult, 1), time.Now()
+	results, startTime := make(chan txnResult, 1), deadline.GetStartTime(callerCtx)
 	err = l.RunCall(ctx, false, func(session *Session) error {
-		id, err := session.txns.addTxn(session, admission.GetClient(callerCtx), command, results)
+		id, err := session.txns.addTxn(session, admission.GetClient(callerCtx), command, startTime, results)
 		if err != nil {
 			return err
 		}
@@ -123,7 +125,7 @@ func (s *Session) mayBeBehindLargeResults(id uint64, startTime time.Time) bool {
 }
 
 func (s *txnStream) addTxn(
-	session *Session, client *admission.Client, command []byte, results chan<- txnResult,
+	session *Session, client *admission.Client, command []byte, startTime time.Time, results chan<- txnResult,
 ) (id uint64, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -138,7 +140,7 @@ func (s *txnStream) addTxn(
 		return 0, rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	s.lastID++
-	s.unsent = append(s.unsent, unsentTxn{&deltapb.Txn{Id: s.lastID, Command: command}, client})
+	s.unsent = append(s.unsent, unsentTxn{&deltapb.Txn{Id: s.lastID, Command: command}, client, startTime})
 	s.addUnsentBytes(client, len(command))
 	s.pending[s.lastID] = results
 	s.wakeSender()
@@ -218,7 +220,7 @@ func (s *txnStream) takeBatch() *deltapb.ExecuteTxnsRequest {
 	}
 	batch := &deltapb.ExecuteTxnsRequest{Txns: make([]*deltapb.Txn, txnCount), CanceledIds: s.canceledIDs}
 	for index, txn := range s.unsent[:txnCount] {
-		batch.Txns[index] = txn.Txn
+		batch.Txns[index], txn.ElapsedMillis = txn.Txn, deadline.GetElapsedMillis(txn.startTime)
 		s.addUnsentBytes(txn.client, -len(txn.Command))
 	}
 	s.canceledIDs, s.unsent = nil, slices.Delete(s.unsent, 0, txnCount)

@@ -17,7 +17,11 @@ type UnnamedFile struct {
 
 // CreateUnnamedFile returns an empty file on the file system of directory.
 func CreateUnnamedFile(directory string) (*UnnamedFile, error) {
-	file, err := openUnnamedFile(directory)
+	return createUnnamedFile(directory, openUnnamedFile)
+}
+
+func createUnnamedFile(directory string, openFile func(directory string) (*os.File, error)) (*UnnamedFile, error) {
+	file, err := openFile(directory)
 	hasTemporaryName := errors.Is(err, errors.ErrUnsupported)
 	if hasTemporaryName {
 		file, err = os.CreateTemp(directory, "revctl-*.part")

@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"time"
+
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/kv"
 )
@@ -10,12 +12,20 @@ const (
 	minCatchUpRatio = 1.5
 	// maxDeficitRevisions bounds the exempt reads of a client that resumes after a pause.
 	maxDeficitRevisions = 1 << 16
+	// The first initialReadCount reads of a watcher are never exempt. They fill the flow-control window and the queue
+	// of its stream, so they complete even if the client receives nothing.
+	initialReadCount = 8
+	// An exempt read waits up to joinDelay for the other watchers of its feed, which are still sending the result of the
+	// last shared read. It stops doing so at a deficit of maxJoinDeficitRevisions, so minCatchUpRatio holds at any rate.
+	joinDelay               = 4 * time.Millisecond
+	maxJoinDeficitRevisions = 1 << 12
 )
 
 // catchUp is the progress of a lagging cursor since it last took events from its feed. The zero value starts one.
 type catchUp struct {
 	// readBytes is the output of the reads from startRevision on. The caller adds to it.
 	readBytes     int
+	readCount     int
 	startRevision kv.Revision
 	report        admission.BacklogReport
 	// deficitRevisions is how far the cursor is short of minCatchUpRatio. The background share alone can be lower than
@@ -30,6 +40,7 @@ func (c *catchUp) recordRead(controller *admission.Controller, hubRevision, next
 	if c.hubRevision == 0 {
 		c.startRevision, c.hubRevision, c.nextRevision = nextRevision, hubRevision, nextRevision
 	}
+	c.readCount++
 	c.deficitRevisions += minCatchUpRatio*float64(hubRevision-c.hubRevision) - float64(nextRevision-c.nextRevision)
 	c.deficitRevisions = min(max(c.deficitRevisions, 0), maxDeficitRevisions)
 	c.hubRevision, c.nextRevision = hubRevision, nextRevision
@@ -38,4 +49,14 @@ func (c *catchUp) recordRead(controller *admission.Controller, hubRevision, next
 		controller.ReportBacklog(&c.report, bytesPerRevision*float64(hubRevision-nextRevision))
 	}
 	return c.deficitRevisions > 0
+}
+
+// getExemptDelay returns the longest time for which an exempt read of watcher waits for the background share.
+func (h *Hub) getExemptDelay(watcher *watcher) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if watcher.feed.watcherCount == 1 || watcher.catchUp.deficitRevisions >= maxJoinDeficitRevisions {
+		return 0
+	}
+	return joinDelay
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/admission/admissiontest"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/watch"
@@ -97,4 +98,61 @@ func TestSubscriptionWithinLargeRevisionIsExemptOnceWritesPassIt(t *testing.T) {
 		store.publishChanges()
 	}
 	require.Equal(t, startTime, clock.ReadMonotonic(), "a read waited for the background share")
+}
+
+func TestReadsThatOnlyFillTheBuffersOfAStreamWaitForTheBackgroundShare(t *testing.T) {
+	// A stream's flow-control window and its queue take this many of the smallest responses.
+	const bufferedResponseCount, valueBytes = 6, 32 << 10
+	clock := new(admissiontest.Clock)
+	controller := admission.NewController(admission.Config{Clock: clock, Sleep: clock.Sleep})
+	exemptCount := 0
+	scheduleRead := func(delay time.Duration, read func()) {
+		if delay == 0 {
+			exemptCount++
+		}
+		go read()
+	}
+	store := newTestStore(t, watch.Config{RecentBytes: 1, Admission: controller, ScheduleRead: scheduleRead})
+	store.putValues("a", 100, valueBytes)
+	stream := store.openStream(watch.StreamOptions{})
+	stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
+	takeResponses := func(count int) {
+		for range count {
+			controller.WaitToSend(admission.Backup, 1<<20) // This exhausts the share.
+			stream.pollOnce()
+			store.putValues("b", 10, 1) // The writes outrun the watcher.
+		}
+	}
+	takeResponses(bufferedResponseCount)
+	require.Zero(t, exemptCount)
+	takeResponses(bufferedResponseCount)
+	require.Positive(t, exemptCount)
+}
+
+func TestExemptReadWaitsForOtherWatchersOnlyWhileItsDeficitIsSmall(t *testing.T) {
+	clock := new(admissiontest.Clock)
+	controller := admission.NewController(admission.Config{Clock: clock, Sleep: clock.Sleep})
+	var lastDelay time.Duration
+	scheduleRead := func(delay time.Duration, read func()) {
+		lastDelay = delay
+		go read()
+	}
+	store := newTestStore(t, watch.Config{RecentBytes: 1, Admission: controller, ScheduleRead: scheduleRead})
+	store.putValues("a", 100, 32<<10)
+	request := &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2}
+	stream := store.openStream(watch.StreamOptions{})
+	stream.createWatcher(request)
+	getNextDelay := func(writeCount int) time.Duration {
+		store.putValues("b", writeCount, 1)
+		controller.WaitToSend(admission.Backup, 100<<20) // This exhausts the share for 100 ms.
+		stream.pollOnce()
+		return lastDelay
+	}
+	for range 10 {
+		getNextDelay(10)
+	}
+	require.Zero(t, getNextDelay(10), "no other watcher can join the read")
+	store.openStream(watch.StreamOptions{}).createWatcher(request)
+	require.Equal(t, 4*time.Millisecond, getNextDelay(10))
+	require.Zero(t, getNextDelay(3000))
 }

@@ -2,7 +2,6 @@ package watch
 
 import (
 	"errors"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/mem"
@@ -95,10 +94,11 @@ func (s *Stream) startReplay(read *storageRead) {
 	if created == nil {
 		return
 	}
-	var delay time.Duration
-	if !isExempt {
-		// More watchers can join during the delay, so a throttled member also decodes less.
-		delay = replayer.controller.GetBackgroundDelay()
+	isExempt = isExempt && watcher.catchUp.readCount > initialReadCount
+	// More watchers can join during the delay, so a throttled member also decodes less.
+	delay := replayer.controller.GetBackgroundDelay()
+	if isExempt {
+		delay = min(delay, s.hub.getExemptDelay(watcher))
 	}
 	s.hub.config.ScheduleRead(delay, func() { replayer.runReplay(s, feed, created, isExempt) })
 }

@@ -157,6 +157,8 @@ func buildVersion(message *deltapb.Event, key []byte, base *kv.KeyValue) (versio
 		ModRevision: kv.Revision(message.ModRevision), CreateRevision: kv.Revision(message.CreateRevision),
 	}
 	switch {
+	case len(message.ValueDelta) > 0 && len(message.CompressedValue) > 0:
+		err = errors.New("it has both value_delta and compressed_value")
 	case len(message.CompressedValue) > 0:
 		version.Value, err = decompressValue(message.CompressedValue)
 	case len(message.ValueDelta) > 0:

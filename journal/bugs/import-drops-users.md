@@ -2,4 +2,4 @@
 
 Restricted clients got full access. An import now needs `--discard-auth`, and a live migration is refused.
 
-**Tests.** `TestImportKeepsLiveVersions`, `TestSourceWithAuthenticationIsRefused`.
+**Tests.** `TestImportKeepsLiveVersions`, `TestSourceWithAuthenticationIsRefusedWithoutLogin`.

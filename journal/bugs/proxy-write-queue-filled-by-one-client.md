@@ -13,3 +13,5 @@
 **Fix.** The reserve without the fair order, for clients with less than a 64th of the limit in the queue. Their writes wait for the queue instead of failing.
 
 **Test.** `TestFullQueueAcceptsWritesOfOtherClientsWithinItsReserve`.
+
+**Open.** They still wait. `TestSmallWriteOvertakesTheQueuedWritesOfAnotherClient` in `internal/upstream` is the expected failure.

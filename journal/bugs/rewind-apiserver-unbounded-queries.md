@@ -18,8 +18,22 @@ about single objects, and four read a namespace's graph at a time. 64 such Range
 
 ## Cost
 
-More requests to the store. The graph and the versions that predate the window are still read whole, which is a known issue.
+More requests to the store.
+
+## A large namespace
+
+The graph and the versions that predate the window were still read whole. The graph now holds only metadata, except for the three resources whose
+content determines links, and is read 8 values at a time. The predating versions are paged by key. Their token holds the last revision without a
+listed change, so that a window which advances meanwhile repeats nothing.
+
+Peak resident memory in MB of the view and the encoding of its responses, for 400 ConfigMaps of 1 MB, in three alternating runs without `GOMEMLIMIT`:
+
+| Query | Before | After |
+|---|---|---|
+| End of `history` | 2,351 to 2,396 | 95 to 103 |
+| Check of a prune | 1,217 to 1,220 | 105 to 111 |
+| Check of an undelete | 1,395 to 1,832 | 296 to 422 |
 
 ## Test
 
-`TestKubectlRewind/LargeRequests` in test/kubernetes.
+`TestKubectlRewind/LargeRequests` in test/kubernetes, `TestLargeNamespaceNeedsBoundedMemory` and `TestMetadataStoreReadsSameGraph`.

@@ -36,6 +36,25 @@
 | 5057561 | A repetition pruned a ReplicaSet | A held rollout removed the reference of a newer, live ReplicaSet | With `--prune`, a newer one is no rollout record, whether deleted or live |
 | `incident` 9019241 | A custom resource was recreated without the owner that `--prune` omits | Rule 4's exception for data applied to every kind | It applies to data |
 | `incident` 9013196 | A conflict about data that was unrelated to the request | A `finalized-data` choice was dropped if its inclusion had a conflict | The choice stays, and names that conflict |
+| `incident` 9001944, 9028990; `concurrent-incident` 9019889 | A `name` choice had no revision, and `--exclude` dropped the live object's update | Only a canceled rival was offered | It offers each rival that can be written while the holder exists: live, canceled or overwriting |
+| 5074408 | A Secret returned without its absent owner | A stale operator had adopted it after its source version, which had no reference | An object that `undelete` selects, and no recreated parent needs, is judged by its owners at the deletion |
+| `incident` 1964 | A conflict about a terminating child, whose remedy was the flag already given | Its parent was an open choice | The children of an object that does not get its name are not awaited |
+| `concurrent-incident` 308 | The same remedy for the terminating claim of a recreated StatefulSet | Only a kept StatefulSet had the choice | It is a `replica-claim` choice for both |
+| 21030600, 21042527 | A child was skipped as ownerless | It was created during the cascade, and its last value had only a second, absent owner | The child of a former owner has at least its first value |
+| `incident` 22002684 | The same for a terminating child, with `--cancel-deletion` | The live version lacks the dropped reference | Former owners count for a cancellation too |
+| `concurrent-incident` 21035984 | A controlled owner was recreated for nothing | Its dependent had lost that reference before the written version | An intermediate owner must be named by that version or a later one |
+| `concurrent-incident` 22011544 | `--overwrite-recreated` gave a Secret the content of an older one | The holder existed at the revision and was unchanged, so it had no step to compete with | Only a newer holder is overwritten without a choice |
+| 22030168 | A prune deleted an older Secret | It left a controlled dependent to the garbage collector, and that one's finalizer deleted the Secret | A dependent with a third-party finalizer is a conflict, like a pruned object with one |
+| `concurrent-incident` 23023336 | A terminating claim was skipped as ownerless | A scale-down had replaced its owner after its deletion began | A cancellation counts every owner at the deletion |
+| `concurrent-incident` 23020026 | A repetition with `--include` recreated the child of an earlier incarnation | It took the kept object for a recreated one | As in rule 1, a canceled deletion is the last one of its name |
+| 24055075 | The undo of a prune skipped an object | Its owner had been left to the garbage collector, and so was outside `--written-in` | That filter omits no intermediate owner, except of data |
+| `incident` 30054451 | `--overwrite-recreated` omitted the child of data that a finalizer had deleted | The choice was removed, because that data's holder had the same content | It stays if the object has cascaded children |
+| `concurrent-incident` 30021756 | The garbage collector deleted an overwritten object and its recreated data | Its reference to an absent owner counted as valid, because that owner overwrote another object | Only a recreated object gets the holder's UID, and an overwrite inside a running cascade is a conflict |
+| `sequential` 31033929 | A repetition recreated data that the first run had skipped | Only the repetition read the reference to a former owner, which an earlier restore had recreated | As in rule 3, such an owner no longer counts |
+| 31029292 | A repetition pruned data that the first run had recreated | The revision lay inside the deletion of its owner's CRD, which did not count as a running cascade | It counts |
+| `concurrent-incident` 31007624 | An object got an edit from during the deletion of its Namespace | It had no value at the base revision of an earlier cascade, and so got its last one | It gets the value at the base revision of its Namespace or CRD |
+| `sequential` 32173368 | A replica's claim kept a UID that the garbage collector had cached as absent | It was deleted before `--since`, so the scan found it only after it had read the earlier cascades | These are read again for such a claim |
+| `sequential` 33038055, 33060590, 33061123 | Data that a finalizer had deleted was skipped, without a choice | Its reference to that owner had been dropped, and its other owner was absent | The recreated former owner suffices |
 
 ## Histories that the store cannot tell apart
 

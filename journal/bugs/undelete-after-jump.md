@@ -19,6 +19,9 @@ compacted. For `/registry/`, the planner found no object at all, and the command
 | Recreate the version of the last confirmed revision | Drops an update in the tail, which may be acknowledged, and cannot recreate a key that the tail created |
 | **Recreate the version before the deletion, as `history` lists it** | Chosen |
 
-**Remaining.** Only the server's own undelete keeps the lease of such a key, so it is a conflict in a plan of objects.
+**A leased key** was still a conflict in a plan with a filter or with objects, and skipped with `--archive`, because no explicit write can copy its
+lease from a withdrawn revision. The plan now ends with the server's own undelete of that one key, after a dry run has shown the same source, and with
+that run's revision as the guard. It is a restore of its own, so a failure leaves it for a repetition. A copy from the version's own revision would
+be atomic, but fails if that is withdrawn too.
 
 **Test.** `test/backup/withdrawn_test.go`, which also runs `history`, `changes` and `restore`.

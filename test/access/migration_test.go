@@ -7,19 +7,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 	"github.com/voskar-cloud/revstore/test/internal/processtest"
 )
 
-func TestFollowContinuesAfterEtcdEnablesAuthentication(t *testing.T) {
-	t.Parallel()
-	etcd := startFixture(t, localcluster.Config{Binary: clustertest.FindTool(t, "etcd")})
-	etcd.addUsers()
+// startMigration returns a new store, and the `revctl migrate follow` that has copied etcd to it.
+func startMigration(t *testing.T, etcd *fixture) (f *fixture, follower *localcluster.Process, logPath string) {
 	memberFlags := []string{"--etcd-user=root", "--etcd-password-file=" + etcd.writePasswordFile()}
-	f := startFixture(t, localcluster.Config{ExtraFlags: memberFlags})
-	logPath := filepath.Join(t.TempDir(), "follow.log")
+	f = startFixture(t, localcluster.Config{ExtraFlags: memberFlags})
+	logPath = filepath.Join(t.TempDir(), "follow.log")
 	follower, err := localcluster.StartProcess(localcluster.ProcessConfig{
 		Binary: clustertest.BuildProgram(t, "revctl"), LogPath: logPath,
 		Arguments: []string{
@@ -30,6 +29,14 @@ func TestFollowContinuesAfterEtcdEnablesAuthentication(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = follower.Kill() })
 	processtest.WaitUntilLogged(t, logPath, "Following etcd")
+	return f, follower, logPath
+}
+
+func TestFollowContinuesAfterEtcdEnablesAuthentication(t *testing.T) {
+	t.Parallel()
+	etcd := startFixture(t, localcluster.Config{Binary: clustertest.FindTool(t, "etcd")})
+	etcd.addUsers()
+	f, follower, logPath := startMigration(t, etcd)
 
 	ctx, connection := f.dialServer(f.GetEndpoints()[0], caller{})
 	for _, changeAccess := range []func(){etcd.enableAuthentication, func() { etcd.revokePrefix(readablePrefix) }} {
@@ -45,4 +52,19 @@ func TestFollowContinuesAfterEtcdEnablesAuthentication(t *testing.T) {
 		})
 		require.True(t, follower.IsRunning(), localcluster.ReadLogTail(logPath, 4096))
 	}
+}
+
+func TestRevocationOnEtcdAppliesToStoreWithoutFollow(t *testing.T) {
+	t.Parallel()
+	etcd := startEnabledFixture(t, localcluster.Config{Binary: clustertest.FindTool(t, "etcd")})
+	f, follower, _ := startMigration(t, etcd)
+	require.NoError(t, follower.Kill())
+	f.requireTenantIsRestricted(f.GetEndpoints()[0])
+
+	etcd.revokePrefix(ownPrefix)
+	_, err := etcd.newClient("tenant", etcd.GetEndpoints()...).Put(f.Context, ownPrefix+"key", "revoked")
+	require.ErrorIs(t, err, rpctypes.ErrPermissionDenied)
+	_, err = f.newClient("tenant", f.GetEndpoints()...).Put(f.Context, ownPrefix+"key", "revoked")
+	require.NoError(t, err, "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: only migrate follow and cutover copy a change of etcd's users and roles")
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
+	"github.com/voskar-cloud/revstore/internal/linkemu"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 	"github.com/voskar-cloud/revstore/test/internal/processtest"
@@ -168,6 +169,44 @@ func TestProxyOfPreviousReleaseServesNobody(t *testing.T) {
 	require.Error(t, send(pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte(otherPrefix + "secret")}))
 	processtest.WaitUntilLogged(t, proxy.LogPath, "upgrade this proxy")
 	require.Empty(t, events)
+}
+
+// The renewal crosses the end of the proxy's session on a slow link. A stall of the host can let the session end first,
+// so the test takes the first of several attempts that shows the defect.
+func TestProxyOfPreviousReleaseRenewsNoLeaseAfterAuthEnable(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{TLS: true})
+	f.addUsers()
+	_, relayURLs := clustertest.StartLink(t, linkemu.Config{Delay: 50 * time.Millisecond}, f.GetEndpoints()...)
+	config := f.buildProxyConfig("root", relayURLs...)
+	config.Binary = clustertest.FindTool(t, "revstore-"+clusterversion.PreviousRelease)
+	proxy := clustertest.AddProxy(t, f.Cluster, config)
+	ctx, connection := f.dialServer(proxy.ClientURL, f.newCertificateCaller("nobody"))
+	renewLease := func() error {
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		stream, err := pb.NewLeaseClient(connection).LeaseKeepAlive(ctx)
+		if err != nil {
+			return err
+		}
+		if err := stream.Send(&pb.LeaseKeepAliveRequest{ID: otherLease}); err != nil {
+			return err
+		}
+		response, err := stream.Recv()
+		if err == nil {
+			require.Positive(t, response.TTL)
+		}
+		return err
+	}
+	for range 10 {
+		processtest.WaitUntilSucceeds(t, renewLease)
+		f.requireSuccess(f.root.AuthEnable(f.Context))
+		if renewLease() == nil {
+			t.Skip("expected failure: the renewals of an earlier proxy look like those of its own root user")
+		}
+		f.requireSuccess(f.newClient("root", f.GetEndpoints()...).AuthDisable(f.Context))
+	}
+	require.Fail(t, "the expected failure did not occur: remove the skip, and the known issue")
 }
 
 func TestDeniedRenewalLeavesOtherClientsOfProxyUnaffected(t *testing.T) {

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
+	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"filippo.io/age"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -71,20 +75,53 @@ func saveUncommittedDeletions(t *testing.T) (path string, revision int64) {
 	return path, deletion.Header.Revision
 }
 
+// writeArchive returns the flags that select a new archive of the cluster of endpointFlag.
+func writeArchive(t *testing.T, endpointFlag string) []string {
+	identity, err := age.GenerateX25519Identity()
+	require.NoError(t, err)
+	directory, identityPath := t.TempDir(), filepath.Join(t.TempDir(), "key")
+	require.NoError(t, os.WriteFile(identityPath, []byte(identity.String()), 0o600))
+	ctx, cancel := context.WithCancel(clustertest.NewContext(t))
+	var archiver sync.WaitGroup
+	defer archiver.Wait()
+	defer cancel()
+	archiver.Go(func() {
+		recipient := identity.Recipient().String()
+		arguments := []string{endpointFlag, "archive", "run", "--to", directory, "--encrypt-to", recipient}
+		revctl.Run(ctx, arguments, nil, io.Discard, io.Discard)
+	})
+	flags := []string{"--archive", directory, "--identity", identityPath}
+	require.Eventually(t, func() bool {
+		return revctl.Run(ctx, append(flags, endpointFlag, "history", "/plain/leased"), nil, io.Discard, io.Discard) == 0
+	}, time.Minute, 50*time.Millisecond)
+	return flags
+}
+
 func TestKeysDeletedInWithdrawnRevisionsAreRecreated(t *testing.T) {
 	t.Parallel()
 	path, revision := saveUncommittedDeletions(t)
-	t.Run("leased key beside objects", func(t *testing.T) {
+	t.Run("leased key with an archive", func(t *testing.T) {
 		t.Parallel()
 		cluster, _ := restoreCluster(t, path)
-		requireRevctlError(t, "its lease cannot be copied",
-			"--endpoints", cluster.GetEndpoints()[0], "undelete", "/", "--prefix", "--yes")
-		t.Skip("expected failure: no explicit write can keep the lease of a withdrawn revision")
+		endpoint := "--endpoints=" + cluster.GetEndpoints()[0]
+		runRevctl(t, append(writeArchive(t, endpoint), endpoint, "undelete", "/plain/", "--prefix", "--yes")...)
+		response, err := clustertest.NewClient(t, cluster).Get(clustertest.NewContext(t), "/plain/leased")
+		require.NoError(t, err)
+		require.Len(t, response.Kvs, 1)
+		require.NotZero(t, response.Kvs[0].Lease)
 	})
 	for command, expectedValues := range map[string]map[string]string{
 		"undelete /plain/updated": {"/plain/updated": "value-2"},
 		"undelete /plain/ --prefix": {
 			"/plain/leased": "value-1", "/plain/unchanged": "value-1", "/plain/updated": "value-2",
+		},
+		"undelete /plain/ --prefix --exclude /plain/updated": {
+			"/plain/leased": "value-1", "/plain/unchanged": "value-1",
+		},
+		"undelete / --prefix": {
+			"/plain/leased": "value-1", "/plain/unchanged": "value-1", "/plain/updated": "value-2",
+			namespaceKey: "shop", configMapPrefix + "earlier": "value-1",
+			configMapPrefix + "unchanged": "value-1", configMapPrefix + "updated": "value-2",
 		},
 		"undelete namespace/shop --object-only": {namespaceKey: "shop"},
 		"undelete namespace/shop": {

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/crypto/bcrypt"
 
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/clock"
@@ -68,6 +69,8 @@ type cluster struct {
 	t              *testing.T
 	logger         *slog.Logger
 	members, hosts []*host
+	// login is that of every proxy and client. It is empty unless authentication is enabled.
+	login upstream.Login
 }
 
 func (c *cluster) addHost(name string, endpoints []string) *host {
@@ -95,7 +98,7 @@ func (c *cluster) newUpstreamConfig(client *host) upstream.Config {
 
 // startHost serves with config, and runs the backend until h.stopBackend, which then calls closeBackend.
 func (c *cluster) startHost(h *host, config api.Config, runBackend func(context.Context) error, closeBackend func()) {
-	config.Logger = c.logger.With("host", h.name)
+	config.Logger, config.BcryptCost = c.logger.With("host", h.name), bcrypt.MinCost
 	h.server = api.NewServer(config)
 	ctx, cancel := context.WithCancel(c.ctx)
 	var runner sync.WaitGroup
@@ -161,7 +164,7 @@ func (h *host) openReplica(founders []*pb.Member, memberID uint64) {
 func (c *cluster) startProxy(name string, endpoints ...string) {
 	added := c.addHost(name, endpoints)
 	config := c.newUpstreamConfig(added)
-	config.FailbackDelay = upstream.DefaultFailbackDelay
+	config.FailbackDelay, config.Login = upstream.DefaultFailbackDelay, c.login
 	backend, err := proxy.Open(config, mirror.Config{
 		FS: memfs.New(0).NewProcessHandle(), Clock: clock.System{}, Directory: "/ranges", Logger: config.Logger,
 	})

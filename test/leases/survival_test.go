@@ -21,12 +21,15 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
+
+	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
 var (
-	firstSeed = flag.Int("seed", 0, "first seed")
-	seedCount = flag.Int("seeds", len(faults), "number of seeds; the faults take turns")
-	showsLogs = flag.Bool("logs", false, "print the logs of the servers")
+	firstSeed     = flag.Int("seed", 0, "first seed")
+	seedCount     = flag.Int("seeds", len(faults), "number of seeds; the faults take turns")
+	showsLogs     = flag.Bool("logs", false, "print the logs of the servers")
+	usesPasswords = flag.Bool("passwords", false, "enable authentication, and give every client a password")
 )
 
 const (
@@ -53,6 +56,7 @@ func (c *cluster) startHolder(endpoints []string, startDelay time.Duration) *hol
 	}
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints: endpoints, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithContextDialer(dial)},
+		Username: c.login.User, Password: c.login.Password,
 	})
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = client.Close() })
@@ -84,6 +88,9 @@ func isChannelClosed(renewals <-chan *clientv3.LeaseKeepAliveResponse) bool {
 func (c *cluster) startTopology(random *rand.Rand) (clientEndpoints [][]string) {
 	members := []string{"m1", "m2", "m3", "m4", "m5"}[:selectElement(random, []int{3, 3, 5})]
 	c.startMembers(members)
+	if c.login.User != "" {
+		c.enableAuthentication()
+	}
 	c.startProxy("a1", members...)
 	c.startProxy("a2", members...)
 	c.startProxy("b1", "a1", "a2")
@@ -92,7 +99,11 @@ func (c *cluster) startTopology(random *rand.Rand) (clientEndpoints [][]string) 
 	c.startProxy("one", "m1")
 	c.startProxy("one2", "one")
 	c.startProxy("one3", "one2")
-	return [][]string{
+	if c.login.User != "" {
+		// A login before each stream matters most with two endpoints.
+		clientEndpoints = [][]string{{"m1", "m2"}, {"m1", "m3"}, {"m2", "m3"}}
+	}
+	return append(clientEndpoints, [][]string{
 		{"m1"},
 		{"m2"},
 		{"m3"},
@@ -108,7 +119,7 @@ func (c *cluster) startTopology(random *rand.Rand) (clientEndpoints [][]string) 
 		{"one", "a2"},
 		{"one3"},
 		{"one3", "c"},
-	}
+	}...)
 }
 
 // hasRoute reports whether one of endpoints is not in failed, and is a member or has a route itself.
@@ -131,8 +142,9 @@ func startCluster(t *testing.T) *cluster {
 	return c
 }
 
-func checkSurvival(t *testing.T, injected fault, random *rand.Rand) {
+func checkSurvival(t *testing.T, injected fault, random *rand.Rand, login upstream.Login) {
 	c := startCluster(t)
+	c.login = login
 	clientEndpoints := c.startTopology(random)
 	time.Sleep(4 * time.Second)
 	holders := make([]*holder, len(clientEndpoints))
@@ -158,15 +170,23 @@ func checkSurvival(t *testing.T, injected fault, random *rand.Rand) {
 	}
 }
 
-func TestRenewedLeasesSurviveFaults(t *testing.T) {
+func runSeed(t *testing.T, seed int, login upstream.Login) {
 	// With more processors, the workers of a proxy wait for a mutex, during which virtual time cannot advance.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		injected := faults[seed%len(faults)]
-		t.Run(fmt.Sprint(injected.name, ",seed=", seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				checkSurvival(t, injected, rand.New(rand.NewPCG(uint64(seed), 0)))
-			})
+	injected := faults[seed%len(faults)]
+	t.Run(fmt.Sprint(injected.name, ",seed=", seed), func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			checkSurvival(t, injected, rand.New(rand.NewPCG(uint64(seed), 0)), login)
 		})
+	})
+}
+
+func TestRenewedLeasesSurviveFaults(t *testing.T) {
+	var login upstream.Login
+	if *usesPasswords {
+		login = rootLogin
+	}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		runSeed(t, seed, login)
 	}
 }

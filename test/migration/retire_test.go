@@ -81,6 +81,20 @@ func TestEtcdConfirmsNoRenewalAfterCutover(t *testing.T) {
 	}
 }
 
+func TestEtcdConfirmsNoRenewalBeforeCutoverReturns(t *testing.T) {
+	f := newFixture(t, 1)
+	lease := f.grantLease(600)
+	f.commitOperations(f.etcd, clientv3.OpPut("/lock", "", clientv3.WithLease(lease)))
+	f.killCutoverAt(pb.Cluster_MemberAdd_FullMethodName, 1)
+	f.requireFence()
+	_, err := f.store.Revoke(f.ctx, lease)
+	require.NoError(t, err)
+	require.NotContains(t, f.readState(f.store), "/lock")
+	_, err = f.etcd.KeepAliveOnce(f.ctx, lease)
+	require.NoError(t, err, "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: until it is retired, a fenced etcd renews a lease that has ended on the store")
+}
+
 func TestRepeatedCutoverSkipsRemovedMembers(t *testing.T) {
 	f := newFixture(t, 3)
 	f.runCommand("cutover")

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/voskar-cloud/revstore/internal/api/limit"
+	"github.com/voskar-cloud/revstore/internal/deadline"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 )
@@ -78,6 +79,8 @@ func (c *Config) linkCall(
 	c.Calls.byID.Store(id, call)
 	defer c.Calls.byID.Delete(id)
 	ctx = metadata.AppendToOutgoingContext(addGatewayClient(ctx), rpcmeta.GatewayCallKey, id)
+	ctx = deadline.SetStartTime(ctx, time.Now())
+	options = append(options, grpc.PerRPCCredentials(deadline.OutgoingMetadata{}))
 	return c.holdRefusal(ctx, func() error {
 		return invoke(ctx, method, request, response, connection, options...)
 	})
@@ -198,10 +201,10 @@ func (c *gatewayCall) releaseChunk() {
 // holdRefusal repeats call until it is not refused or RequestTimeout has passed. etcd leaves
 // such calls unanswered, and JSON clients such as Patroni select another endpoint only after their own timeout.
 func (c *Config) holdRefusal(ctx context.Context, call func() error) error {
-	for deadline := time.Now().Add(c.RequestTimeout); ; time.Sleep(refusalRetryInterval) {
+	for endTime := time.Now().Add(c.RequestTimeout); ; time.Sleep(refusalRetryInterval) {
 		err := call()
 		isRefused := c.IsRefusal(err) || errors.Is(err, rpctypes.ErrGRPCNoLeader)
-		if !isRefused || ctx.Err() != nil || time.Now().After(deadline) {
+		if !isRefused || ctx.Err() != nil || time.Now().After(endTime) {
 			return err
 		}
 		if pairs, _ := metadata.FromOutgoingContext(ctx); len(pairs.Get(rpctypes.MetadataRequireLeaderKey)) > 0 {

@@ -58,7 +58,7 @@ func (s *Session) openAPIServers() error {
 			}
 			record := result.StreamRecord{Index: serverIndex*config.ResourceCount + resource, Resource: resource, HasPrevious: true}
 			w := s.newWatcher(record, config.getRoute(config.ShareIndex+localIndex))
-			w.latencyWeight = uint64(config.ShareCount)
+			w.isTimed = true
 			w.shareClient(writers, localIndex)
 			if pool, isLean := writers.(*rpc.Pool); isLean && config.sharesEndpoints() {
 				w.sharedPool, w.sharedIndex = pool, localIndex

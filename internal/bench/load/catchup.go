@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"runtime"
 
 	"github.com/voskar-cloud/revstore/internal/bench/dataset"
 	"github.com/voskar-cloud/revstore/internal/bench/result"
+	"github.com/voskar-cloud/revstore/internal/bench/rpc"
 )
 
 // suspension keeps the workload's streams disconnected.
@@ -81,6 +83,10 @@ func (s *Session) describeStreamLag() string {
 // StartStalledWatchers opens count streams on everything, with prev_kv, that stop reading at their
 // first event. They close when ctx ends.
 func (s *Session) StartStalledWatchers(ctx context.Context, count int) error {
+	// A pause of the generator while the streams connect would count as the servers' latency. A connection has up to
+	// two descriptors.
+	rpc.ReserveDescriptors(2 * (s.config.ConnectionCount + s.config.StreamCount + count))
+	runtime.GC()
 	watchers := s.startExtraWatchers(ctx, CatchUpPoint{revision: s.share.StartRevision}, count, true)
 	return s.waitForWatchers(ctx, "are created", watchers, func(w *watcher) bool { return w.isCreated.Load() })
 }

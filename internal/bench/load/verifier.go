@@ -53,9 +53,10 @@ func (t *checkpointTable) getDigest(resource int, interval int64) (digest uint64
 type verifier struct {
 	session *Session
 	record  result.StreamRecord
-	// latencyWeight is the inverse of the fraction of the stream's puts that this share wrote. Only
-	// those are timed, on one clock. It is 0 for a stream that is not timed.
-	latencyWeight uint64
+	// A stream with isTimed times the puts that this share wrote, on one clock. Each also counts for the
+	// unsampledPutCount puts of other shares since the previous one.
+	isTimed           bool
+	unsampledPutCount uint64
 
 	revision      int64        // All events up to it were received, when no response is being read.
 	eventRevision int64        // Of the latest event.
@@ -149,8 +150,12 @@ func (v *verifier) verifyContent(e *event, class dataset.KeyClass) (result.Diges
 	if v.stateChange.Add(getState(key, class, current.hash)); current.version > 1 {
 		v.stateChange.Subtract(getState(key, class, trailer.PreviousHash))
 	}
-	if v.latencyWeight > 0 && int(trailer.Share) == v.session.config.ShareIndex {
-		v.session.recorder.getSecond(trailer.ScheduledTime).Delivery.Record(v.receiveTime-trailer.ScheduledTime, v.latencyWeight)
+	if int(trailer.Share) != v.session.config.ShareIndex {
+		v.unsampledPutCount++
+	} else if v.isTimed {
+		second := v.session.recorder.getSecond(trailer.ScheduledTime)
+		second.Delivery.Record(v.receiveTime-trailer.ScheduledTime, v.unsampledPutCount+1)
+		v.unsampledPutCount = 0
 	}
 	return result.Digest{EventCount: 1, Content: current.hash}, nil
 }

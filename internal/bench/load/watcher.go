@@ -58,20 +58,11 @@ func (s *Session) newWatcher(record result.StreamRecord, route *target.Route) *w
 func (s *Session) newWorkloadWatcher(index int, route *target.Route) *watcher {
 	config := &s.config
 	w := s.newWatcher(result.StreamRecord{Index: index, Resource: dataset.AllResources}, route)
-	w.latencyWeight = uint64(config.ShareCount)
+	w.isTimed = true
 	if !config.watchesEverything(index) {
 		w.record.Resource, w.record.HasPrevious = index%config.ResourceCount, index < config.StreamCount*3/5
-		// Objects are dealt to resources and to shares round-robin, so a resource has only this many writers.
-		w.latencyWeight /= uint64(getGreatestCommonDivisor(config.ShareCount, config.ResourceCount))
 	}
 	return w
-}
-
-func getGreatestCommonDivisor(a, b int) int {
-	for b != 0 {
-		a, b = b, a%b
-	}
-	return a
 }
 
 func (w *watcher) getPosition() watcherPosition {
@@ -119,7 +110,7 @@ func (w *watcher) run(ctx context.Context) error {
 
 func (w *watcher) followStream(ctx context.Context, firstIndex int) error {
 	switch config := &w.session.config; {
-	case config.UsesCache && w.latencyWeight > 0: // The streams of a catch-up start in the past, which a cache cannot.
+	case config.UsesCache && w.isTimed: // The streams of a catch-up start in the past, which a cache cannot.
 		return w.followCache(ctx)
 	case config.UsesBatches && !w.isStalled:
 		return w.followBatches(ctx)
@@ -163,7 +154,7 @@ func (w *watcher) followEndpoint(ctx context.Context, index int) error {
 	options := rpc.Options{TLS: w.route.WatchTLS, AcceptsGzip: w.session.config.AcceptsGzip, ReceivedBytes: &w.receivedBytes}
 	if w.isStalled {
 		options.WindowBytes = stalledWindowBytes
-	} else if w.latencyWeight > 0 { // A catch-up would delay the timed streams.
+	} else if w.isTimed { // A catch-up would delay the timed streams.
 		options.Poller = w.poller
 	}
 	conn, err := rpc.Dial(ctx, w.route.WatchEndpoints[index%len(w.route.WatchEndpoints)], options)

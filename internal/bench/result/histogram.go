@@ -71,7 +71,7 @@ func (h *Histogram) Summarize() Latency {
 		totalCount += h.counts[bucket].Load()
 	}
 	getQuantile := func(quantile float64) float64 {
-		rank, bucket := uint64(math.Ceil(quantile*float64(totalCount))), 0
+		rank, bucket := min(uint64(math.Ceil(quantile*float64(totalCount))), totalCount), 0
 		for count := h.counts[0].Load(); count < rank; count += h.counts[bucket].Load() {
 			bucket++
 		}

@@ -93,6 +93,9 @@ func (s *Share) addShare(other *Share) {
 		second.Delivery.Add(&addend.Delivery)
 		second.ErrorCount += addend.ErrorCount
 		second.AddMultiple(addend.Totals, 1)
+		if len(second.Members) == 0 {
+			second.Members = addend.Members
+		}
 	}
 }
 

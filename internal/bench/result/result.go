@@ -55,6 +55,7 @@ type Step struct {
 	RawBytesPerEvent             float64            `json:"raw_bytes_per_event"`
 	Shares                       []ShareUsage       `json:"shares,omitempty"`
 	Nodes                        []NodeUsage        `json:"nodes,omitempty"`
+	Members                      []MemberStages     `json:"members,omitempty"`
 	Measurements                 map[string]float64 `json:"measurements,omitempty"`
 }
 
@@ -133,7 +134,7 @@ func SummarizeStep(record *StepRecord, seconds []*SecondRecord) Step {
 		Name: record.Name, Rate: record.Rate, StartSecond: record.StartSecond, DurationSeconds: len(seconds),
 		NodeLeaseWrite: record.NodeLeaseWrite.Summarize(),
 		Read:           record.Read.Summarize(), GeneratorLag: record.Lag.Summarize(), LongestStallMillis: record.StallMillis,
-		Errors: addCounts(record.Errors, nil), Measurements: record.Measurements,
+		Errors: addCounts(record.Errors, nil), Measurements: record.Measurements, Members: summarizeMembers(seconds),
 	}
 	var write, delivery Histogram
 	var totals Totals

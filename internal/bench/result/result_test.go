@@ -38,6 +38,7 @@ func TestHistogramQuantileIsUpperBoundWithinOneBucket(t *testing.T) {
 }
 
 func FuzzHistogramUnmarshalText(f *testing.F) {
+	f.Add([]byte("0000000007200720000")) // Its count is rounded up as a float64.
 	f.Add([]byte("6AcBAgME"))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		var histogram result.Histogram

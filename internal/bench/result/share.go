@@ -79,10 +79,11 @@ type NodeSample struct {
 
 // Usage is the resource use of a share's machine and local processes over an interval.
 type Usage struct {
-	Nodes             []NodeSample `json:"n,omitempty"`
-	Proxies           []NodeSample `json:"p,omitempty"`
-	HostBusyPermille  int          `json:"busy,omitempty"`
-	HostStealPermille int          `json:"steal,omitempty"`
+	Nodes             []NodeSample   `json:"n,omitempty"`
+	Proxies           []NodeSample   `json:"p,omitempty"`
+	Members           []MemberSample `json:"members,omitempty"` // In the order of the endpoints.
+	HostBusyPermille  int            `json:"busy,omitempty"`
+	HostStealPermille int            `json:"steal,omitempty"`
 }
 
 // Totals count what has happened in an interval, whenever it was scheduled.

@@ -31,6 +31,7 @@ func (r *Result) WriteTable(output io.Writer) error {
 	}
 	r.writeClientRows(table)
 	r.writeProxyRows(table)
+	r.writeStageRows(table)
 	_ = table.Flush() // A strings.Builder cannot fail.
 	for _, step := range r.Steps {
 		if leases := step.NodeLeaseWrite; leases.Count > 0 {

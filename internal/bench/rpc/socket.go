@@ -37,6 +37,15 @@ type socket struct {
 	drainer    sync.WaitGroup
 }
 
+// ReserveDescriptors grows the process's table of file descriptors to count, if its limit allows that. Linux otherwise
+// grows it within socket(2), where every dialing goroutine holds a processor for tens of milliseconds.
+func ReserveDescriptors(count int) {
+	descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, count-1)
+	if err == nil {
+		_ = unix.Close(descriptor) // The table does not shrink.
+	}
+}
+
 // newSocket takes over conn. The reader must call release.
 func newSocket(conn *net.TCPConn, receivedBytes *atomic.Int64) (*socket, error) {
 	s := &socket{Conn: conn, receivedBytes: receivedBytes}

@@ -111,7 +111,8 @@ type slowOutage struct {
 	*runner
 	stopThrottle func()
 	// firstTerm is the term at the start of the fault.
-	firstTerm uint64
+	firstTerm  uint64
+	faultCount int
 }
 
 func (o *slowOutage) findLeader(ctx context.Context) (leader *localcluster.Member, term uint64, err error) {
@@ -134,7 +135,11 @@ func (o *slowOutage) injectFault(ctx context.Context, fault slowFault, selectMem
 	o.firstTerm = term
 	voters := o.target.Cluster.GetMembers()[:len(o.target.Endpoints)]
 	index := slices.Index(voters, leader)
-	members := selectMembers(slices.Concat(voters[index:], voters[:index]))
+	followers := slices.Concat(voters[index+1:], voters[:index])
+	// Consecutive faults begin at different followers, because one that is slow again soon sheds its clients for longer.
+	offset := o.faultCount % 2 * len(followers) / 2
+	o.faultCount++
+	members := selectMembers(slices.Concat([]*localcluster.Member{leader}, followers[offset:], followers[:offset]))
 	switch {
 	case members == nil:
 		return fmt.Errorf("a cluster of %d nodes has too few followers", len(voters))

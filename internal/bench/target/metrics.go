@@ -17,7 +17,7 @@ var metricsClient = &http.Client{Transport: &http.Transport{DisableCompression: 
 
 // ProxyMetrics are the current values of some of a proxy's metrics.
 type ProxyMetrics struct {
-	PendingLoadCount, HeldKeyCount, ReceivedBytes int64
+	PendingLoadCount, HeldKeyCount, ReceivedBytes, DiskBytes int64
 }
 
 // ReadProxyMetrics fails if the proxy is paused or very slow.
@@ -48,6 +48,7 @@ func ReadProxyMetrics(ctx context.Context, proxy *localcluster.Proxy) (ProxyMetr
 		PendingLoadCount: getValue("revstore_proxy_pending_loads"),
 		HeldKeyCount:     getValue("revstore_proxy_held_keys"),
 		ReceivedBytes:    getValue("revstore_upstream_received_bytes_total"),
+		DiskBytes:        getValue("revstore_proxy_disk_bytes"),
 	}
 	return metrics, err
 }

@@ -40,10 +40,11 @@ type Config struct {
 	TLSFiles       transport.TLSInfo
 
 	// Local describes the cluster to start. Its Directory is the parent of a new directory.
-	Local        localcluster.Config
-	ReplicaCount int  // Non-voting members, which then serve all watches.
-	KeepsData    bool // Keep the new directory.
-	RelaysPeers  bool // Create Target.Peers.
+	Local         localcluster.Config
+	ReplicaCount  int  // Non-voting members, which then serve all watches.
+	KeepsData     bool // Keep the new directory.
+	RelaysPeers   bool // Create Target.Peers.
+	SamplesStages bool // SampleUsage also reads the metrics of Target.Endpoints.
 
 	ProxyCount  int    // Proxies through which all measured clients connect.
 	ProxyBinary string // Default: Local.Binary, or revstore on the PATH.
@@ -66,15 +67,16 @@ type Target struct {
 	MemberLinks []*linkemu.Link
 	Peers       *PeerNetwork
 
-	config    Config
-	directory string
-	cleanups  []func()
-	sampler   sampler
+	config        Config
+	directory     string
+	cleanups      []func()
+	sampler       sampler
+	stageSamplers []*stageSampler
 }
 
 // Open starts the local cluster, if one is configured. The caller must call Close.
 func Open(ctx context.Context, config Config) (*Target, error) {
-	t := &Target{config: config, sampler: sampler{processes: map[int]processCounters{}, receivedBytes: map[int]int64{}}}
+	t := &Target{config: config, sampler: sampler{processes: map[int]processCounters{}, proxies: map[int]ProxyMetrics{}}}
 	err := config.validateRoutes()
 	switch {
 	case err != nil:
@@ -87,6 +89,9 @@ func Open(ctx context.Context, config Config) (*Target, error) {
 	}
 	if err == nil {
 		err = t.startRoutes(ctx)
+	}
+	if err == nil && config.SamplesStages {
+		err = t.startStageSamplers()
 	}
 	if err != nil {
 		return nil, errors.Join(err, t.Close())

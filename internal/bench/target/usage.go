@@ -21,9 +21,9 @@ type processCounters struct {
 type sampler struct {
 	host procfs.CPUStat
 
-	mutex         sync.Mutex // Guards the maps, whose keys are process ids.
-	processes     map[int]processCounters
-	receivedBytes map[int]int64
+	mutex     sync.Mutex // Guards the maps, whose keys are process ids.
+	processes map[int]processCounters
+	proxies   map[int]ProxyMetrics
 }
 
 // SampleUsage returns the resource use of this machine and of the local processes since the previous call. Without a
@@ -37,6 +37,10 @@ func (t *Target) SampleUsage() (usage result.Usage) {
 	var group sync.WaitGroup
 	for index := range usage.Proxies {
 		group.Go(func() { usage.Proxies[index] = t.sampler.sampleProxy(t.Routes[index].Proxy) })
+	}
+	usage.Members = make([]result.MemberSample, len(t.stageSamplers))
+	for index, member := range t.stageSamplers {
+		group.Go(func() { usage.Members[index] = member.sampleStages() })
 	}
 	group.Wait()
 	return usage
@@ -84,9 +88,10 @@ func (s *sampler) sampleProxy(proxy *localcluster.Proxy) result.NodeSample {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err == nil {
-		sample.ReceivedBytes = metrics.ReceivedBytes - s.receivedBytes[pid]
-		s.receivedBytes[pid] = metrics.ReceivedBytes
+		sample.ReceivedBytes = metrics.ReceivedBytes - s.proxies[pid].ReceivedBytes
+		s.proxies[pid] = metrics
 	}
+	sample.DiskBytes = s.proxies[pid].DiskBytes // Its files are unlinked, so its directory does not show them.
 	return sample
 }
 

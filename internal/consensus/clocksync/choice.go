@@ -27,7 +27,9 @@ func (t *Tracker) isLogTimeWrong(now time.Duration, members []membership.Member)
 // hold back all later commit times. It is in the past only if some clock is wrong, and never for a delay alone.
 func (t *Tracker) ChooseTime(local Reading, members []membership.Member) (unixNanos int64, isKnown bool) {
 	offsets := append(make([]time.Duration, 0, membership.MaxVoterCount), local.Offset)
-	runningOffsets := append(make([]time.Duration, 0, membership.MaxVoterCount), local.Offset)
+	// These have the upper bounds of the running clocks that a round trip has limited, and the highest lower bound.
+	upperOffsets, highestOffset := append(make([]time.Duration, 0, membership.MaxVoterCount), local.Offset), local.Offset
+	unlimitedCount := 0
 	voterCount, wrongCount, isProvenAhead := 0, 0, false
 	isLogTimeWrong := t.isLogTimeWrong(local.Now, members)
 	for _, member := range members {
@@ -36,15 +38,21 @@ func (t *Tracker) ChooseTime(local Reading, members []membership.Member) (unixNa
 		}
 		voterCount++
 		observed, isObserved := t.peers[member.ID]
-		switch follower := t.followers[member.ID]; {
+		switch follower, hasRoundTrip := t.followers[member.ID]; {
 		case !isObserved, t.hasStoppedWithWrongClock(local.Now, member.ID):
 		case follower.isWrong && !isLogTimeWrong:
 			wrongCount++
 		default:
 			offsets = append(offsets, max(observed.offset, follower.maxOffset))
 			isProvenAhead = isProvenAhead || follower.isBehind
-			if t.isRunning(local.Now, member.ID) {
-				runningOffsets = append(runningOffsets, offsets[len(offsets)-1])
+			if !t.isRunning(local.Now, member.ID) {
+				continue
+			}
+			highestOffset = max(highestOffset, offsets[len(offsets)-1])
+			if hasRoundTrip {
+				upperOffsets = append(upperOffsets, max(offsets[len(offsets)-1], follower.upperOffset))
+			} else {
+				unlimitedCount++
 			}
 		}
 	}
@@ -69,8 +77,16 @@ func (t *Tracker) ChooseTime(local Reading, members []membership.Member) (unixNa
 	maxWrongCount := max(0, voterCount-membership.GetMajority(voterCount)-wrongCount)
 	selectUpperBound := func(sorted []time.Duration) time.Duration { return sorted[min(maxWrongCount, len(sorted)-1)] }
 	// A silent peer's offset is too low if this member's monotonic clock has stood still since, so it is no upper bound.
-	slices.Sort(runningOffsets)
-	maxOffset := max(selectUpperBound(offsets), selectUpperBound(runningOffsets))
+	// Neither is that of a delayed message.
+	for range unlimitedCount {
+		upperOffsets = append(upperOffsets, highestOffset)
+	}
+	slices.Sort(upperOffsets)
+	upperOffset := selectUpperBound(upperOffsets)
+	if offset == local.Offset {
+		upperOffset = min(upperOffset, highestOffset) // A delay alone is no evidence against this member's clock.
+	}
+	maxOffset := max(selectUpperBound(offsets), upperOffset)
 	return encodeTimeRange(int64(local.Now+offset), int64(local.Now+maxOffset), local.LogUnixNanos), true
 }
 

@@ -55,6 +55,8 @@ type peerClock struct {
 type followerClock struct {
 	// maxOffset is the highest peerClock.offset since the follower's clock last went back.
 	maxOffset time.Duration
+	// upperOffset is the highest true offset that the last round trip allows.
+	upperOffset time.Duration
 	// isBehind reports that the last heartbeat was sent over maxClockSkew after its response, by the two wall clocks.
 	isBehind bool
 	// isWrong reports that the response was dated before an entry that the leader had applied when it sent the heartbeat.
@@ -105,7 +107,8 @@ func (t *Tracker) RecordRoundTrip(local Reading, id uint64, sendUnixNanos, logUn
 		offset = max(offset, known.maxOffset)
 	}
 	t.followers[id] = followerClock{
-		maxOffset: offset, isBehind: lead > maxClockSkew, isWrong: isWrong, responseTime: local.Now,
+		maxOffset: offset, upperOffset: local.Offset - lead,
+		isBehind: lead > maxClockSkew, isWrong: isWrong, responseTime: local.Now,
 	}
 }
 

@@ -8,7 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const testTickInterval = 10 * time.Millisecond
+const (
+	unexpectedPassMessage = "the expected failure did not occur: remove the skip, and the known issue"
+
+	testTickInterval    = 10 * time.Millisecond
+	testElectionTimeout = 500 * time.Millisecond
+)
 
 // testMember is a Judge with constant delays. Package simulation tests the faults that need Raft.
 type testMember struct {
@@ -43,7 +48,10 @@ func newTestCluster(t *testing.T) *testCluster {
 	c := &testCluster{members: map[uint64]*testMember{}, leaderID: 1}
 	for _, id := range testIDs {
 		m := &testMember{milliCores: 500}
-		m.Judge = NewJudge(Config{MemberID: id, ProcessID: id, ReadCPUTime: func() time.Duration { return m.cpuTime }})
+		m.Judge = NewJudge(Config{
+			MemberID: id, ProcessID: id, ElectionTimeout: testElectionTimeout,
+			ReadCPUTime: func() time.Duration { return m.cpuTime },
+		})
 		c.members[id] = m
 	}
 	c.runFor(t, 3*time.Second)
@@ -65,6 +73,12 @@ func (c *testCluster) runFor(t *testing.T, duration time.Duration) {
 			}
 			return sent.arrivalTime <= c.now
 		})
+	}
+}
+
+func (c *testCluster) setLinkDelays(delay time.Duration) {
+	for _, m := range c.members {
+		m.linkDelay = delay
 	}
 }
 
@@ -162,9 +176,7 @@ func TestLoadThatFillsAnyLeadersLinksCausesOneTakeover(t *testing.T) {
 
 func TestPathLatencyCoversRoundTripsOfWrite(t *testing.T) {
 	c := newTestCluster(t)
-	for _, m := range c.members {
-		m.linkDelay = 20 * time.Millisecond
-	}
+	c.setLinkDelays(20 * time.Millisecond)
 	c.runFor(t, 2*time.Second)
 	require.Equal(t, 40*time.Millisecond, c.members[1].GetPathLatency())
 	require.Equal(t, 80*time.Millisecond, c.members[2].GetPathLatency())
@@ -236,6 +248,55 @@ func TestIntermittentDelayOfAnyLeaderCausesOneTakeover(t *testing.T) {
 	require.Equal(t, 1, c.takeoverCount)
 }
 
+// While all links have the delay, the leader is no slower than the candidates, and yet it is not healthy.
+func TestLeaderAsSlowAsItsPredecessorAllowsNoSecondTakeover(t *testing.T) {
+	c := newTestCluster(t)
+	for range 3 {
+		c.leaderDelay = 200 * time.Millisecond
+		c.setLinkDelays(0)
+		c.runFor(t, 7*time.Second)
+		c.leaderDelay = 0
+		c.setLinkDelays(100 * time.Millisecond)
+		c.runFor(t, 20*time.Second)
+	}
+	require.Equal(t, 1, c.takeoverCount)
+
+	c.setLinkDelays(0)
+	c.runFor(t, time.Minute+10*time.Second)
+	c.members[c.leaderID].lateness = 50 * time.Millisecond
+	c.runFor(t, time.Second)
+	require.Equal(t, 2, c.takeoverCount)
+}
+
+func TestStarvedLeaderTransfersToStarvedVoterOnlyForAnotherFault(t *testing.T) {
+	const shortStall, longStall = testElectionTimeout, starvedStallTimeoutCount * testElectionTimeout
+	for name, test := range map[string]struct {
+		leader     Leader
+		starvedIDs []uint64
+		expectedID uint64
+	}{
+		"lag":                    {Leader{IsLagging: true}, testIDs, 0},
+		"short write stall":      {Leader{WriteDuration: shortStall, CommitsWithoutOwnLog: true}, testIDs, 0},
+		"short read stall":       {Leader{ReadDuration: shortStall}, testIDs, 0},
+		"long write stall":       {Leader{WriteDuration: longStall, CommitsWithoutOwnLog: true}, testIDs, 2},
+		"long read stall":        {Leader{IsLagging: true, ReadDuration: longStall}, testIDs, 2},
+		"no space":               {Leader{}, testIDs, 2},
+		"voter 3 is not starved": {Leader{IsLagging: true}, []uint64{1, 2, 4, 5}, 3},
+		"leader is not starved":  {Leader{ReadDuration: shortStall}, testIDs[1:], 2},
+	} {
+		c := newTestCluster(t)
+		for _, id := range test.starvedIDs {
+			c.members[id].lateness = 90 * time.Millisecond
+		}
+		c.runFor(t, time.Second)
+		test.leader.Now = c.now
+		successorID := c.members[1].PlanTransfer(test.leader, []uint64{1}, func() []Successor {
+			return []Successor{{ID: 2, MatchIndex: 2}, {ID: 3, MatchIndex: 1}}
+		})
+		require.Equal(t, test.expectedID, successorID, name)
+	}
+}
+
 func TestSuccessorWithSlowLinksIsReplaced(t *testing.T) {
 	c := newTestCluster(t)
 	c.leaderDelay = 200 * time.Millisecond
@@ -243,6 +304,18 @@ func TestSuccessorWithSlowLinksIsReplaced(t *testing.T) {
 	require.Equal(t, 1, c.takeoverCount, "the leader changed although all links are equally slow")
 	c.leaderDelay, c.members[c.leaderID].linkDelay = 0, 200*time.Millisecond
 	c.runFor(t, time.Minute)
-	require.Equal(t, 1, c.takeoverCount, "the expected failure did not occur: remove the skip, and the known issue")
+	require.Equal(t, 1, c.takeoverCount, unexpectedPassMessage)
 	t.Skip("expected failure: after an unconfirmed takeover, a slow successor leads for maxTakeoverBackoff")
+}
+
+func TestMemberWhoseLinksStallFirstKeepsItsClients(t *testing.T) {
+	c := newTestCluster(t)
+	c.members[2].linkDelay = 50 * time.Millisecond
+	c.runFor(t, 600*time.Millisecond)
+	c.setLinkDelays(50 * time.Millisecond)
+	c.runFor(t, time.Second)
+	require.True(t, c.members[2].GetVerdict().ShedsClients, unexpectedPassMessage)
+	c.runFor(t, minHoldDuration)
+	require.False(t, c.members[2].GetVerdict().ShedsClients)
+	t.Skip("expected failure: the first member with a delay that all will have sheds its clients for minHoldDuration")
 }

@@ -26,9 +26,9 @@ const (
 // outlier as a follower too, and the new one is healthy. Until then
 // its supporters, who are a majority, support no other.
 type takeoverState struct {
-	// This member last supported a takeover from suspectID at supportTime.
-	suspectID   uint64
-	supportTime time.Duration
+	// This member last supported a takeover from suspectID at supportTime, when that leader added suspectDelay.
+	suspectID                 uint64
+	supportTime, suspectDelay time.Duration
 	// candidacyTime is the last evaluation without a majority for this member, and campaignTime its last campaign.
 	candidacyTime, campaignTime time.Duration
 
@@ -92,7 +92,7 @@ func (j *Judge) evaluateLeader() (mustCampaign bool) {
 	if j.isAccused(j.config.MemberID) {
 		state.accusationEndTime = j.now + campaignRetryDelay
 	}
-	if leaderID == 0 || slowness > 50 || j.now < state.accusationEndTime {
+	if leaderID == 0 || slowness > 50 || j.isTakeoverIneffective() || j.now < state.accusationEndTime {
 		state.unhealthyTime = j.now
 	}
 	j.updateConfirmation()
@@ -106,7 +106,9 @@ func (j *Judge) evaluateLeader() (mustCampaign bool) {
 	report.SupportsTakeover = report.FindsLeaderSlow && state.formerLeaderID == 0
 	report.IsCandidate = report.SupportsTakeover && j.getLeaderSlowness(report) > 100
 	if report.SupportsTakeover {
+		leader := j.findPeer(leaderID)
 		state.suspectID, state.supportTime = leaderID, j.now
+		state.suspectDelay = max(leader.roundTrips.typical, leader.report.Pause)
 	}
 	if !report.IsCandidate || !j.isChosenCandidate() {
 		state.candidacyTime = j.now
@@ -116,6 +118,14 @@ func (j *Judge) evaluateLeader() (mustCampaign bool) {
 	}
 	state.campaignTime = j.now
 	return true
+}
+
+// isTakeoverIneffective reports that the leader after an unconfirmed takeover adds over half of the former leader's delay.
+// Its slowness does not show that while the candidates have the same delay.
+func (j *Judge) isTakeoverIneffective() bool {
+	leader := j.findPeer(j.member.LeaderID)
+	return j.takeover.formerLeaderID != 0 && leader != nil &&
+		max(leader.getQueueingDelay(), leader.report.Pause) > j.takeover.suspectDelay/2
 }
 
 // isChosenCandidate reports whether a majority supports a takeover, and this is the first candidate by priority and id.

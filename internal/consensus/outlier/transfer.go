@@ -12,6 +12,8 @@ const (
 	// pass leadership around continuously. A failed transfer blocks writes for one timeout.
 	minLeadershipTimeoutCount = 2
 	transferRetryTimeoutCount = 5
+	// starvedStallTimeoutCount bounds the duration of an operation on the log that a lack of processors explains.
+	starvedStallTimeoutCount = 10
 	// priorityDelay is how long a preferred voter must have been healthy, and its leader in office. It doubles with each
 	// attempt of that leader, up to maxPriorityDelay.
 	priorityDelay    = 3 * time.Second
@@ -25,6 +27,8 @@ type Leader struct {
 	WriteDuration, ReadDuration time.Duration
 	// CommitsWithoutOwnLog reports that a quorum has committed entries that this member has not synced.
 	CommitsWithoutOwnLog bool
+	// IsLagging is that field of Member.
+	IsLagging bool
 }
 
 // Successor is a voter that answers the leader and accepts its entries.
@@ -66,6 +70,8 @@ func (j *Judge) ChooseSuccessor(successors []Successor, unfitIDs []uint64) uint6
 // A leader is impaired if it is unfit, or if its log has stalled while a quorum commits without it. Without such a quorum
 // no successor could start its term, and reads would stop too. A stalled read always counts: a successor can supply the
 // follower that the quorum may be waiting for.
+//
+// A starved leader lags and stalls without any other fault, and so would a starved successor. It then needs another one.
 func (j *Judge) PlanTransfer(leader Leader, unfitIDs []uint64, listSuccessors func() []Successor) (successorID uint64) {
 	state, timeout := &j.transfer, j.config.ElectionTimeout
 	if state.startTime != leader.StartTime {
@@ -80,7 +86,11 @@ func (j *Judge) PlanTransfer(leader Leader, unfitIDs []uint64, listSuccessors fu
 	}
 	switch {
 	case isImpaired || leader.ReadDuration >= timeout:
-		successorID = j.ChooseSuccessor(listSuccessors(), unfitIDs)
+		successors, stall := listSuccessors(), max(leader.WriteDuration, leader.ReadDuration)
+		if (leader.IsLagging || stall >= timeout) && stall < starvedStallTimeoutCount*timeout && j.isStarved(j.config.MemberID) {
+			successors = slices.DeleteFunc(successors, func(s Successor) bool { return j.isStarved(s.ID) })
+		}
+		successorID = j.ChooseSuccessor(successors, unfitIDs)
 	case leader.Now >= state.priorityTime && slices.ContainsFunc(j.member.VoterIDs, j.isPreferred):
 		others := slices.DeleteFunc(listSuccessors(), func(s Successor) bool { return !j.isPreferred(s.ID) })
 		if successorID = j.ChooseSuccessor(others, unfitIDs); successorID != 0 {
@@ -92,6 +102,11 @@ func (j *Judge) PlanTransfer(leader Leader, unfitIDs []uint64, listSuccessors fu
 		state.retryTime = leader.Now + transferRetryTimeoutCount*timeout
 	}
 	return successorID
+}
+
+func (j *Judge) isStarved(id uint64) bool {
+	report := j.findReport(id)
+	return report != nil && report.Pause >= starvedPause
 }
 
 // isPreferred is false for the former leader of an unconfirmed takeover, which may be slow only while it leads.

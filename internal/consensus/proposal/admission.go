@@ -90,8 +90,13 @@ func (q *Queue) refuseExcessProposals() {
 
 // releaseProposals passes the oldest held proposals to SendForwards, while the window has space. Small ones go first
 // while large ones fill the queue.
-func (q *Queue) releaseProposals() {
-	if q.controller.IsMostlyLarge() {
+func (q *Queue) releaseProposals(now time.Duration) {
+	var oldestAge time.Duration
+	if len(q.pending) > 0 {
+		oldestAge = now - q.pending[0].startTime
+	}
+	q.controller.SetOldestAge(oldestAge)
+	if q.controller.ShouldReleaseSmallFirst() {
 		q.releaseMatching(&q.releasedSmallSequence, isSmallWrite)
 	}
 	q.releaseMatching(&q.releasedSequence, matchAll)

@@ -100,7 +100,8 @@ func TestSmallWritesBypassLargeOnesOfTheSameClient(t *testing.T) {
 		require.Zero(t, fillQueue(queue, large))
 		require.True(t, queue.controller.IsExemptFromEarlyRefusal(client))
 	}
-	fillQueue(queue, small)
+	limitCount := fillQueue(newFairnessQueue(), small)
+	require.LessOrEqual(t, fillQueue(queue, small), 2*limitCount)
 	require.Less(t, len(sendForwards(queue, 0)), fairnessWindowCount)
 	require.NoError(t, queue.AddProposal(0, newClientProposal(700, false)), "small writes leave room for other clients")
 	require.NoError(t, queue.CheckInvariants())
@@ -176,5 +177,42 @@ func TestSmallWritesAreDecodedWhileLargeOnesWaitInSockets(t *testing.T) {
 	for range 1000 {
 		require.True(t, queue.controller.IsExemptFromEarlyRefusal(admission.GetClient(small.Caller)))
 		require.False(t, queue.controller.IsExemptFromEarlyRefusal(admission.GetClient(large.Caller)))
+	}
+}
+
+// A bulk load keeps a constant number of writes pending, so the member is never overloaded.
+func TestBulkLoadOfSmallWritesDoesNotStarveLargeOnes(t *testing.T) {
+	queue, large := newFairnessQueue(), newClientProposal(100<<10, false)
+	large.Callback = func(_ any, err error) { require.NoError(t, err) }
+	small := large
+	small.CommandBytes = 700
+	var sentSequences []uint64
+	addProposals := func(now time.Duration, proposed Proposal, count int) {
+		for range count {
+			require.NoError(t, queue.AddProposal(now, proposed))
+			sentSequences = append(sentSequences, sendForwards(queue, now)...)
+		}
+	}
+	addProposals(0, small, 2*fairnessWindowCount-4)
+	addProposals(0, large, 4)
+	for now := time.Duration(0); now < 2*request.Timeout; now += 5 * time.Millisecond {
+		proposed := queue.findIncomplete(sentSequences[0]).Proposal
+		queue.CompleteProposals(now, []Result{{Sequence: sentSequences[0]}})
+		sentSequences = sentSequences[1:]
+		addProposals(now, proposed, 1)
+		require.Zero(t, queue.CheckTimeouts(now, 1, false))
+	}
+	require.NoError(t, queue.CheckInvariants())
+}
+
+func TestRareSmallWritesAreDecodedAmongLargeOnesOfTheSameClient(t *testing.T) {
+	t.Skip("expected failure: headers do not show a size, and a small write exempts only the next 64 calls")
+	queue, large := newFairnessQueue(), newClientProposal(10<<10, false)
+	small := large
+	small.CommandBytes = 700
+	fillQueue(queue, large)
+	require.NoError(t, queue.AddProposal(0, small))
+	for range 200 {
+		require.True(t, queue.controller.IsExemptFromEarlyRefusal(admission.GetClient(small.Caller)))
 	}
 }

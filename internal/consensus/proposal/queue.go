@@ -32,6 +32,8 @@ type Proposal struct {
 	// CommandBytes is the size before compression, which is what the request and its application hold in memory.
 	CommandBytes int
 	IsUrgent     bool
+	// QueueTime precedes the wait for Queue.AddProposal.
+	QueueTime time.Duration
 	// Caller is nil for the server's own proposals.
 	Caller   status.Caller
 	Callback func(value any, err error)
@@ -66,11 +68,13 @@ type Forward struct {
 // Result is the outcome of applying a local proposal.
 type Result struct {
 	Sequence uint64
-	Value    any
-	Err      error
-	// Callback and Duration are set by Queue.CompleteProposals, unless the proposal has already failed.
-	Callback func(value any, err error)
-	Duration time.Duration
+	// EntryIndex is zero except for an applied command.
+	EntryIndex uint64
+	Value      any
+	Err        error
+	// The remaining fields are set by Queue.CompleteProposals, unless the proposal has already failed.
+	Callback                      func(value any, err error)
+	Duration, QueueTime, SentTime time.Duration
 }
 
 // Queue holds the proposals of one process until they are applied or fail.
@@ -175,8 +179,8 @@ func (q *Queue) ShouldDelayForward(now time.Duration, lastIndex uint64) bool {
 // SendForwards passes the unsent proposals to send, for the leader of term. send must not retain Forward.Records.
 func (q *Queue) SendForwards(now time.Duration, term, lastIndex uint64, send func(Forward)) {
 	q.refuseExcessProposals()
-	for q.releaseProposals(); q.dropCancelledProposals(); {
-		q.releaseProposals()
+	for q.releaseProposals(now); q.dropCancelledProposals(); {
+		q.releaseProposals(now)
 	}
 	if len(q.unsentSequences) == 0 {
 		return
@@ -270,6 +274,7 @@ func (q *Queue) CompleteProposals(now time.Duration, results []Result) {
 			*q.getLastApplied(&pending.Record) = appliedProposal{result.Sequence, now}
 		}
 		if pending != nil {
+			result.QueueTime, result.SentTime = pending.QueueTime, pending.sentTime
 			result.Callback, result.Duration = q.takeCallback(pending), now-pending.startTime
 		}
 		if pending == nil || !pending.IsUrgent {

@@ -58,12 +58,13 @@ func (p *Plan) releasePrunedOwners(ctx context.Context, steps []*plan.Step) erro
 	return p.evaluateAgain(ctx, steps)
 }
 
-// refuseCreationsInCascade makes a conflict of each creation under a live parent that a cascade has yet to reach. The
-// evaluation of a step only sees whether its own parents are terminating.
+// refuseCreationsInCascade makes a conflict of each creation or overwrite under a parent that a cascade has yet to
+// reach. The evaluation of a step only sees whether its own parents are terminating.
 func (p *Plan) refuseCreationsInCascade(ctx context.Context, steps []*plan.Step) error {
 	finder, isRefused := p.newCascadeFinder(steps, true), false
 	for _, step := range steps {
-		if step.Action.IsWrite() && step.IsReversed() && finder.isCreatedInCascade(ctx, step) {
+		if step.Action.IsWrite() && (step.IsReversed() && finder.isCreatedInCascade(ctx, step) ||
+			step.Overwrites && finder.isDeletionPending(ctx, step.Key)) {
 			step.SetFinalAction(kube.ActionConflict, "its owner, claim, Namespace or CRD is about to be deleted; "+
 				"repeat the command when that is gone, or undelete the ancestor that was deleted first")
 			isRefused = true
@@ -144,7 +145,14 @@ func (f cascadeFinder) isDeletionPending(ctx context.Context, key string) bool {
 	isPending, isCached := f.isPending[key]
 	if live := f.GetLive(ctx, key); !isCached && live.GetObject() != nil {
 		f.isPending[key] = false // This ends the recursion if owner references form a cycle.
-		isPending = live.IsTerminating() || f.hasPendingParents(ctx, f.IdentifyKey(key, live.Object), live.ListOwners())
+		ref := f.IdentifyKey(key, live.Object)
+		// Unlike a recreated object, a live one does not get the UID of the holder that its absent owner overwrites.
+		owners := slices.DeleteFunc(slices.Clone(live.ListOwners()), func(owner metav1.OwnerReference) bool {
+			ownerKey := f.FindOwnerKey(ctx, ref, owner)
+			return f.Overwritten[ownerKey] != nil && f.GetLive(ctx, ownerKey).GetUID() != owner.UID
+		})
+		isPending = live.IsTerminating() || len(owners) == 0 && len(live.ListOwners()) > 0 ||
+			f.hasPendingParents(ctx, ref, owners)
 		f.isPending[key] = isPending
 	}
 	return isPending

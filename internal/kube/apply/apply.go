@@ -51,9 +51,20 @@ type Progress struct {
 	IsAttachment bool
 }
 
+func (p *Progress) addBatch(batch []*plan.Step, response *historypb.RestoreResponse) {
+	p.Response = response
+	for _, step := range batch {
+		if step.IsDropped {
+			p.TotalCount--
+		} else {
+			p.WrittenCount++
+		}
+	}
+}
+
 // Apply makes all of the plan's writes or none, each in its own revision, and then calls reportProgress. It fails with
 // client.ErrConflict if an object has changed, in more than what controllers maintain, since it was planned. A
-// workload with NeedsDelay, and what follows it, is written separately.
+// workload with NeedsDelay, and what follows it, is written separately. So is each step with an UndeleteGuard, last.
 func (p *Plan) Apply(ctx context.Context, reportProgress func(Progress)) error {
 	return p.applySteps(ctx, true, reportProgress)
 }
@@ -82,9 +93,16 @@ func (p *Plan) applySteps(ctx context.Context, isAtomic bool, reportProgress fun
 			return p.countFittingSteps(writes, maxTreeRequestBytes) < len(writes)
 		})
 	}
-	steps := p.ListSteps(kube.Action.IsWrite)
-	delayIndex, droppedCount := slices.IndexFunc(steps, func(step *plan.Step) bool { return step.IsDelayed }), 0
-	var progress Progress
+	var steps, undeletes []*plan.Step
+	for _, step := range p.ListSteps(kube.Action.IsWrite) {
+		if step.UndeleteGuard == 0 {
+			steps = append(steps, step)
+		} else {
+			undeletes = append(undeletes, step)
+		}
+	}
+	delayIndex := slices.IndexFunc(steps, func(step *plan.Step) bool { return step.IsDelayed })
+	progress := Progress{TotalCount: len(steps) + len(undeletes)}
 	for writtenCount := 0; writtenCount < len(steps); {
 		batch := steps[writtenCount:]
 		if writtenCount < delayIndex {
@@ -114,13 +132,15 @@ func (p *Plan) applySteps(ctx context.Context, isAtomic bool, reportProgress fun
 			return err
 		}
 		writtenCount += batchLength
-		droppedCount += len(
-			slices.DeleteFunc(slices.Clone(batch[:batchLength]), func(step *plan.Step) bool { return !step.IsDropped }))
-		progress = Progress{
-			WrittenCount: writtenCount - droppedCount,
-			TotalCount:   len(steps) - droppedCount,
-			Response:     response,
+		progress.addBatch(batch[:batchLength], response)
+		reportProgress(progress)
+	}
+	for _, step := range undeletes {
+		response, err := p.applyUndelete(ctx, step)
+		if err != nil {
+			return err
 		}
+		progress.addBatch([]*plan.Step{step}, response)
 		reportProgress(progress)
 	}
 	return p.attachDependents(ctx, steps, func(response *historypb.RestoreResponse) {

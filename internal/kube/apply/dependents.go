@@ -172,6 +172,9 @@ func (d *dependentIndex) newDependent(key string, live *kube.Entry) *dependent {
 		object.mustSurvive = true
 	case kube.FindEntryExclusion(object.ref, live) == "":
 		object.mustSurvive = step == nil || kube.NeedsFinalization(object.ref, live.Object)
+	case !live.IsTerminating():
+		// The finalizer of an object that is left to the garbage collector can delete older data.
+		object.mustSurvive = live.Object.HasThirdPartyFinalizer()
 	}
 	if live.Object != nil {
 		object.uid, object.owners = live.Object.Metadata.GetUID(), live.Object.Metadata.GetOwnerReferences()

@@ -100,6 +100,11 @@ func (i *Incarnation) SkipCanceledDeletion(revision int64) int64 {
 	return revision
 }
 
+// HasCanceledDeletion reports whether the object is intact, and has been terminating. The receiver may be nil.
+func (i *Incarnation) HasCanceledDeletion() bool {
+	return i != nil && i.DeletionRevision == 0 && slices.ContainsFunc(i.Versions, (*kube.Entry).IsTerminating)
+}
+
 // GetFirst follows Previous to its end.
 func (i *Incarnation) GetFirst() *Incarnation {
 	for i.Previous != nil {
@@ -134,11 +139,19 @@ func (i *Incarnation) IsDeletedAfter(relation Relation) bool {
 	})
 }
 
-// IsCascadeRunningAt reports whether the deletion is cascaded from an owner that was still terminating at revision.
+// IsCascadeRunningAt reports whether the deletion is cascaded from an owner whose cascade was unfinished at revision.
 func (i *Incarnation) IsCascadeRunningAt(revision int64) bool {
 	return i.IsCascaded && slices.ContainsFunc(i.Parents, func(parent Link) bool {
 		return parent.IsOwner() && parent.DeletionRevision < i.DeletionRevision && parent.IsDeletedAt(revision) &&
-			(!parent.IsRemovedAt(revision) || parent.IsCascadeRunningAt(revision))
+			(!parent.IsRemovedAt(revision) || parent.hasTerminatingContainerAt(revision) ||
+				parent.IsCascadeRunningAt(revision))
+	})
+}
+
+// hasTerminatingContainerAt reports whether the Namespace or CRD that deleted the object was terminating at revision.
+func (i *Incarnation) hasTerminatingContainerAt(revision int64) bool {
+	return slices.ContainsFunc(i.Parents, func(parent Link) bool {
+		return parent.Relation == Container && parent.IsDeletedAt(i.DeletionRevision) && !parent.IsRemovedAt(revision)
 	})
 }
 

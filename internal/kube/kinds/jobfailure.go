@@ -30,15 +30,15 @@ func causesJobFailure(failedPods []*corev1.Pod, job *batchv1.Job, failure *batch
 		return slices.ContainsFunc(failedPods,
 			func(pod *corev1.Pod) bool { return strings.Contains(failure.Message, "/"+pod.Name+" ") })
 	case failure.Reason == batchv1.JobReasonMaxFailedIndexesExceeded && spec.BackoffLimitPerIndex != nil && spec.MaxFailedIndexes != nil:
-		failedIndexes := parseIndexes(*cmp.Or(job.Status.FailedIndexes, new("")))
+		failedIndexes := parseIndexSet(*cmp.Or(job.Status.FailedIndexes, new("")))
 		for _, pod := range failedPods {
 			// The controller also reads an invalid value as zero.
 			failureCount, _ := strconv.Atoi(pod.Annotations[batchv1.JobIndexFailureCountAnnotation])
 			if index, hasIndex := getCompletionIndex(pod); hasIndex && failureCount >= int(*spec.BackoffLimitPerIndex) {
-				failedIndexes[index] = true
+				failedIndexes.addIndex(index)
 			}
 		}
-		return len(failedIndexes) > int(*spec.MaxFailedIndexes)
+		return failedIndexes.countIndexes() > int(*spec.MaxFailedIndexes)
 	}
 	return false
 }

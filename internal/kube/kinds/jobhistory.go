@@ -180,14 +180,14 @@ func (h *jobHistory) removeSuccess(job *batchv1.Job, pod podHistory) (isRemoved 
 	case hasJobOutcome(earlier):
 		return false
 	case hasIndex:
-		indexes := parseIndexes(job.Status.CompletedIndexes)
-		isRemoved = indexes[index] && !parseIndexes(earlier.Status.CompletedIndexes)[index] &&
+		indexes := parseIndexSet(job.Status.CompletedIndexes)
+		isRemoved = indexes.hasIndex(index) && !parseIndexSet(earlier.Status.CompletedIndexes).hasIndex(index) &&
 			!slices.ContainsFunc(h.pods, func(other podHistory) bool {
 				otherIndex, _ := getCompletionIndex(other.intact)
 				return otherIndex == index && other.intact.Status.Phase == corev1.PodSucceeded
 			})
 		if isRemoved {
-			delete(indexes, index)
+			indexes.removeIndex(index)
 			setCompletedIndexes(&job.Status, indexes)
 		}
 		return isRemoved
@@ -207,8 +207,8 @@ func (h *jobHistory) addSuccess(job *batchv1.Job, pod podHistory) {
 	switch index, hasIndex := getCompletionIndex(pod.intact); {
 	case job.Spec.Completions == nil && job.Spec.Parallelism != nil && *job.Spec.Parallelism > 1:
 	case isIndexedJob(job) && hasIndex:
-		indexes := parseIndexes(job.Status.CompletedIndexes)
-		indexes[index] = true
+		indexes := parseIndexSet(job.Status.CompletedIndexes)
+		indexes.addIndex(index)
 		setCompletedIndexes(&job.Status, indexes)
 	case !isIndexedJob(job) && !h.isListedAsSucceeded(pod):
 		job.Status.UncountedTerminatedPods = getUncountedPods(&job.Status)

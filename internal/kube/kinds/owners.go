@@ -77,8 +77,11 @@ func (e *Evaluation) checkOwners(ctx context.Context, step *plan.Step) map[int]t
 		}
 	}
 	exists := func(owner *graph.Incarnation) bool { return e.FindOwnerUID(ctx, owner.Key, owner.UID) != "" }
-	isOwnerless := len(references) > 0 && len(absentOwners) == len(references) &&
-		!slices.ContainsFunc(step.LaterOwners, exists)
+	isOwnerless := len(references)+len(step.OtherOwners) > 0 && len(absentOwners) == len(references) &&
+		!slices.ContainsFunc(step.OtherOwners, exists)
+	for _, owner := range step.OtherOwners {
+		absentOwners = append(absentOwners, owner.Ref.String())
+	}
 	if isOwnerless && !step.PrecedesOwner && !mayLoseOwners {
 		step.SetAction(kube.ActionSkip,
 			"the garbage collector would delete it; restore its owner %s first, or name it as the target",

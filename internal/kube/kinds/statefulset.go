@@ -87,7 +87,7 @@ func addReplicaClaim(p *plan.Planner, set *plan.Step, key string) {
 		}
 		return
 	}
-	if set.CancelsDeletion && holder != nil && holder.DeletionRevision != 0 && len(p.ListCandidates(key)) == 0 {
+	if p.Request.CancelDeletion && holder != nil && holder.DeletionRevision != 0 && len(p.ListCandidates(key)) == 0 {
 		step := p.AddCandidate(set, holder, holder.DeletionRevision-1)
 		step.MayLoseOwners, step.Choice = true, newReplicaClaimChoice(set, step)
 		return

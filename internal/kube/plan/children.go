@@ -40,17 +40,17 @@ func (p *Planner) addChildren(parent *Step, baseRevision int64) {
 		} else if !parent.IsAbsent() && child.Relation == graph.Container {
 			revision = min(revision, findRecreatedOwnersBase(child.Incarnation))
 		}
-		step := p.byObject[child.GetFirst()]
+		step, sourceRevision := p.byObject[child.GetFirst()], findSourceRevision(child, revision)
 		switch {
 		case step == nil && (p.Request.OmitsDependents() || !p.coversChild(parent, child)):
 			continue
 		case step == nil:
-			step = p.AddCandidate(parent, child.Incarnation, revision)
+			step = p.AddCandidate(parent, child.Incarnation, sourceRevision)
 			step.isOutsideRequest = p.Request.Filter.ExcludesKey(child.Key) ||
 				p.Request.Prune && p.IsNewer(child.Incarnation)
 			step.hasBaseValue = true
 		case step.Rule == RuleUndelete && step.ReadRevision >= revision && !step.hasBaseValue:
-			step.setSourceOrCancel(p.Graph, &p.Request, child.Incarnation, revision)
+			step.setSourceOrCancel(p.Graph, &p.Request, child.Incarnation, sourceRevision)
 			step.hasBaseValue = true
 			fallthrough
 		default:
@@ -58,6 +58,23 @@ func (p *Planner) addChildren(parent *Step, baseRevision int64) {
 		}
 		p.addChildren(step, revision)
 	}
+}
+
+// findSourceRevision returns baseRevision, unless child was created after it and its last value would be wrong.
+func findSourceRevision(child graph.Link, baseRevision int64) int64 {
+	if baseRevision >= child.CreateRevision {
+		return baseRevision
+	} else if child.Relation == graph.FormerOwner {
+		return child.CreateRevision // Its last value has only its other owners.
+	}
+	// It can have a value before the later deletion of its Namespace or CRD.
+	for _, parent := range child.Parents {
+		if parent.Relation == graph.Container && !child.Ref.IsData() && parent.IsDeletedAt(child.DeletionRevision) &&
+			parent.BaseRevision >= child.CreateRevision {
+			return parent.BaseRevision
+		}
+	}
+	return baseRevision
 }
 
 // findRecreatedOwnersBase returns the earliest base revision of the owners of object that were deleted before it and
@@ -169,12 +186,21 @@ func (p *Planner) includeIntermediateOwners() {
 	for ; len(pending) > 0; pending = pending[1:] {
 		for _, owner := range pending[0].Owners {
 			isReplaced := len(owner.Parents) == 0 && p.Graph.FindLive(owner.Key) != nil && !owner.Overwrites
-			if owner.isRebuilt && !owner.isWritten() && !owner.isDisplaced && !owner.isOutsideRequest &&
-				owner.Ref.Path != kube.PathPods && !isReplaced {
+			// An undo also needs the owners that a prune left to the garbage collector. Data survives without them.
+			isOmitted := owner.isOutsideRequest && (pending[0].Ref.IsData() || p.IsNewer(owner.Deleted))
+			if owner.isRebuilt && !owner.isWritten() && !owner.isDisplaced && !isOmitted &&
+				owner.Ref.Path != kube.PathPods && !isReplaced && pending[0].refersSinceSource(owner.Deleted) {
 				owner.ownsRecreatedObject, pending = true, append(pending, owner)
 			}
 		}
 	}
+}
+
+// refersSinceSource reports whether the source of a step that IsReversed, or a later version, refers to owner.
+func (s *Step) refersSinceSource(owner *graph.Incarnation) bool {
+	return owner.IsOwnerOf(s.Source) || slices.ContainsFunc(s.Deleted.Versions, func(version *kube.Entry) bool {
+		return version.ModRevision > s.GetSourceRevision() && owner.IsOwnerOf(version)
+	})
 }
 
 // isWritten reports whether the rules so far write the step's object.
@@ -212,23 +238,37 @@ func (p *Planner) completeStep(step *Step) {
 		p.convertOverwrite(step)
 	}
 	step.MayLoseOwners = step.MayLoseOwners || step.IsReversed() && step.survivesSourceOwners()
+	if step.IsReversed() {
+		step.OtherOwners = step.listOtherOwners()
+	}
 	if !step.IsAbsent() {
 		return
 	}
 	deleted := step.Deleted
-	for _, parent := range deleted.Parents {
-		isLater := slices.ContainsFunc(deleted.Versions, func(version *kube.Entry) bool {
-			return version.ModRevision > step.Source.ModRevision && parent.IsOwnerOf(version)
-		})
-		if parent.IsOwner() && isLater && len(step.Source.ListOwners()) > 0 && !parent.IsOwnerOf(step.Source) {
-			step.LaterOwners = append(step.LaterOwners, parent.Incarnation)
-		}
-	}
 	// The garbage collector caches the UID of a deleted owner as absent. Only a complete history shows that it owned
 	// nothing.
 	step.HadDependents = deleted.UID != step.SourceUID || deleted.Removal.IsExpired ||
 		slices.Contains(PodOwnerResources, step.Ref.Path) || p.Graph.HadDependents(deleted)
 	p.assignUID(step)
+}
+
+// listOtherOwners returns the OtherOwners of a step that IsReversed.
+func (s *Step) listOtherOwners() (owners []*graph.Incarnation) {
+	// Rule 4 reads the owners at the deletion, unless a revision or a recreated parent asks for an ownerless source.
+	needsOwner := len(s.Source.ListOwners()) > 0 || s.Rule == RuleUndelete && len(s.Parents) == 0 && s.IsAbsent()
+	for _, parent := range s.Deleted.Parents {
+		// As in rule 3, a former owner does not count once a restore has recreated it without that reference.
+		if parent.Relation == graph.FormerOwner && parent.Next != nil &&
+			parent.Next.CreateRevision < s.Deleted.DeletionRevision {
+			continue
+		}
+		// The source of a cancellation is the live version, which can have lost any of these references.
+		if needsOwner && parent.IsOwner() && !parent.IsOwnerOf(s.Source) &&
+			(s.CancelsDeletion || s.refersSinceSource(parent.Incarnation)) {
+			owners = append(owners, parent.Incarnation)
+		}
+	}
+	return owners
 }
 
 // survivesSourceOwners reports whether the step's object is needed even if all owners in its source stay absent: it had

@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	corev1 "k8s.io/api/core/v1"
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/graph"
@@ -108,19 +106,33 @@ func (p *Planner) assignKey(key string) {
 	}
 	step := rivals[0]
 	p.steps[key] = step
-	if holder := p.Graph.FindLive(key); holder != nil && !step.Overwrites {
+	holder := p.Graph.FindLive(key)
+	// A holder that existed at the restored revision has its value of then, and so is a rival even without a step.
+	isOlderHolder := holder != nil && p.Request.OverwriteRecreated && !step.IsSelected && !p.IsNewer(holder)
+	if holder != nil && !step.Overwrites || isOlderHolder {
 		p.checkHolder(rivals, holder)
 	} else if len(rivals) > 1 {
 		choice := &Choice{Kind: ChoiceName, Reason: fmt.Sprintf("%d deleted objects need this name", len(rivals))}
+		choice.Revisions = p.listAnswerRevisions(rivals)
 		for _, rival := range rivals {
-			choice.Revisions, rival.isDisplaced = append(choice.Revisions, rival.ReadRevision), rival != step
-			if p.isChangedData(rival) {
-				choice.Revisions = append(choice.Revisions, rival.Incarnation.DeletionRevision-1)
-			}
+			rival.isDisplaced = rival != step
 		}
-		slices.Sort(choice.Revisions)
 		step.setFinalChoice(choice)
 	}
+}
+
+// listAnswerRevisions returns the revisions of the rivals that can get their name while its holder, if any, exists.
+func (p *Planner) listAnswerRevisions(rivals []*Step) (revisions []int64) {
+	for _, rival := range rivals {
+		if p.isNameTaken(rival) && !rival.Overwrites {
+			continue
+		}
+		if revisions = append(revisions, rival.ReadRevision); p.isChangedData(rival) {
+			revisions = append(revisions, rival.Incarnation.DeletionRevision-1)
+		}
+	}
+	slices.Sort(revisions)
+	return revisions
 }
 
 // takesPrecedenceOver reports whether the step is included, or is the original of other.
@@ -145,14 +157,14 @@ func (p *Planner) checkHolder(rivals []*Step, holder *graph.Incarnation) {
 	}
 	if child := rivals[index]; !p.Request.SkipConflicts {
 		p.steps[child.Key] = child
-		child.setFinalChoice(&Choice{
-			Kind: ChoiceName,
-			Reason: fmt.Sprintf("%s; delete that one first to get the one that was deleted in revision %d",
-				reasonNameTaken, child.Deleted.DeletionRevision),
-		})
-		if canceledIndex >= 0 {
-			child.Choice.Revisions = []int64{rivals[canceledIndex].ReadRevision}
+		format := "%s; delete that one first to get the one that was deleted in revision %d"
+		if child.Overwrites {
+			format = "%s, which can get its own content or that of the one that was deleted in revision %d"
 		}
+		child.setFinalChoice(&Choice{
+			Kind: ChoiceName, Revisions: p.listAnswerRevisions(rivals),
+			Reason: fmt.Sprintf(format, reasonNameTaken, child.Deleted.DeletionRevision),
+		})
 	} else {
 		child.displace(reasonNameTaken)
 		if canceledIndex >= 0 {
@@ -221,14 +233,18 @@ func (p *Planner) addFinalizedOriginal(step *Step) {
 }
 
 func (p *Planner) addFinalizedObject(step *Step, object *graph.Incarnation, finalizedName string) {
+	// The step's object keeps its former dependent alive, even if the owners that remained are absent.
+	wasOwned := slices.Contains(object.Parents, graph.Link{Incarnation: step.Deleted, Relation: graph.FormerOwner})
 	if planned := p.byObject[object.GetFirst()]; planned != nil {
+		planned.MayLoseOwners = planned.MayLoseOwners || wasOwned
 		// With a parent, a selected object whose name is taken is a choice.
 		if len(planned.Parents) == 0 && planned != step && p.isNameTaken(planned) {
 			planned.Parents = []*Step{step}
 		}
 		return
 	}
-	p.AddCandidate(step, object, object.DeletionRevision-1).Choice = &Choice{
+	added := p.AddCandidate(step, object, object.DeletionRevision-1)
+	added.MayLoseOwners, added.Choice = wasOwned, &Choice{
 		Kind: ChoiceFinalizedData, Revisions: []int64{object.DeletionRevision - 1},
 		Reason: fmt.Sprintf("it was deleted in revision %d, possibly by a finalizer of %s",
 			object.DeletionRevision, finalizedName),
@@ -294,18 +310,12 @@ func findFinalizationEnd(object *graph.Incarnation) int64 {
 		if !version.IsTerminating() {
 			break
 		}
-		if slices.ContainsFunc(version.Object.Metadata.GetFinalizers(), isThirdPartyFinalizer) {
+		if version.Object.HasThirdPartyFinalizer() {
 			return endRevision
 		}
 		endRevision = version.ModRevision
 	}
 	return 0
-}
-
-func isThirdPartyFinalizer(name string) bool {
-	domain, _, _ := strings.Cut("."+name, "/")
-	return name != metav1.FinalizerDeleteDependents && name != metav1.FinalizerOrphanDependents &&
-		!strings.HasSuffix(domain, ".kubernetes.io") && !strings.HasSuffix(domain, ".k8s.io")
 }
 
 // addUnreadableChildren opens a choice for each undecodable object that may refer to a recreated one. The garbage

@@ -36,7 +36,7 @@ func (p *Planner) refuseOwnershipCycles() {
 		}
 		isOnPath[step], path = true, append(path, step)
 		for _, owner := range owners[step] {
-			if owner.Deleted.IsOwnerOf(step.Source) || slices.ContainsFunc(step.LaterOwners, owner.isIncarnation) {
+			if owner.Deleted.IsOwnerOf(step.Source) || slices.ContainsFunc(step.OtherOwners, owner.isIncarnation) {
 				visitStep(owner)
 			}
 		}

@@ -26,8 +26,9 @@ func (p *Planner) addLiveDependents() {
 	if !p.Request.OmitsDependents() {
 		isVisited := map[*graph.Incarnation]bool{}
 		for _, owner := range owners {
-			// The data of a rebuilt Pod is not restored.
-			if owner.hasChildrenAdded && (owner.Source != nil || owner.Ref.Path != kube.PathPods) {
+			// The data of a rebuilt Pod is not restored, nor are the children of an object that does not get its name.
+			lacksName := owner.isDisplaced || owner.Action == kube.ActionChoice
+			if owner.hasChildrenAdded && !lacksName && (owner.Source != nil || owner.Ref.Path != kube.PathPods) {
 				p.refusePendingDeletions(owner, owner.getFormer(), isRetained, isVisited)
 			}
 		}

@@ -132,7 +132,7 @@ func indexOwners(steps []*Step) map[*Step][]*Step {
 		for _, reference := range step.getVersion().ListOwners() {
 			uids = append(uids, reference.UID)
 		}
-		for _, later := range step.LaterOwners {
+		for _, later := range step.OtherOwners {
 			uids = append(uids, later.UID)
 		}
 		for _, uid := range uids {

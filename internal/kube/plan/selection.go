@@ -60,8 +60,8 @@ func (s *Step) selectLastDeleted(g *graph.Graph, request kube.Request) (isSelect
 		return true
 	}
 	objects := g.ListIncarnations(s.Key)
-	if live != nil && live.DeletionRevision == 0 && slices.ContainsFunc(live.Versions, (*kube.Entry).IsTerminating) {
-		objects = nil // The last deletion of the name has been canceled.
+	if live.HasCanceledDeletion() {
+		objects = nil // That was the last deletion of the name.
 	}
 	for _, object := range slices.Backward(objects) {
 		if !isCanceled &&
@@ -167,7 +167,7 @@ func newIncludedStep(g *graph.Graph, request kube.Request, key string) *Step {
 	// An undelete leaves live objects as they are, also if the command is repeated.
 	step.ReplacesLive = !request.Undelete || step.IsAbsent()
 	// As in rule 1, the repetition covers the children, and so gives them the same base revision.
-	if request.Undelete && step.Deleted == nil {
+	if request.Undelete && step.Deleted == nil && !object.GetLast().HasCanceledDeletion() {
 		step.Deleted = object.GetLast().Previous
 	}
 	return step

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -67,8 +68,8 @@ type Step struct {
 	Overwrites bool
 	// CancelsDeletion is true if Deleted is still terminating, and the step removes the marks of its deletion.
 	CancelsDeletion bool
-	// LaterOwners are those that the object got after Source. It is recreated if one of them exists.
-	LaterOwners []*graph.Incarnation
+	// OtherOwners are the owners at the deletion that Source does not name. The object is written if one exists.
+	OtherOwners []*graph.Incarnation
 	// MayLoseOwners recreates the object even if all its owners stay absent. ReleasesDependents sets that in its
 	// dependents.
 	MayLoseOwners, ReleasesDependents bool
@@ -142,6 +143,8 @@ type EvaluationState struct {
 	HasLiveSelector bool
 	// PrecedesOwner marks a rollout record that is written before its held owner, and without a reference to it.
 	PrecedesOwner bool
+	// UndeleteGuard, if not zero, is the guard revision of the server's own undelete, which alone can write the step.
+	UndeleteGuard int64
 	// WrittenRevision is the revision of the step's write, or zero. IsDropped is true if an optional step, or one whose
 	// lease has ended, was not written.
 	WrittenRevision int64
@@ -301,9 +304,11 @@ func (s *Step) OpenChoice(request *kube.Request) {
 		s.Choice.Reason += "; its inclusion has a conflict: " + strings.Join(s.Details, "; ")
 		s.setFinalChoice(s.Choice)
 	}
-	hasOtherValue := s.Action == kube.ActionUnchanged && s.ReplacesLive && s.Choice != nil &&
-		s.Choice.Kind == ChoiceChangedData
-	if s.Choice != nil && s.Action.IsWrite() || hasOtherValue {
+	// An answer can give an unchanged key another value or, if it is overwritten, add the children of its object.
+	isCascaded := func(child graph.Link) bool { return child.IsCascaded && child.Next == nil }
+	hasOtherWrites := s.Action == kube.ActionUnchanged && s.ReplacesLive && s.Choice != nil &&
+		(s.Choice.Kind == ChoiceChangedData || s.Overwrites && slices.ContainsFunc(s.getFormer().Children, isCascaded))
+	if s.Choice != nil && s.Action.IsWrite() || hasOtherWrites {
 		s.setFinalChoice(s.Choice)
 	} else if s.Action != kube.ActionChoice {
 		s.Choice = nil

@@ -100,11 +100,11 @@ func (s *Store) listDifferences(
 	group, ctx := errgroup.WithContext(ctx)
 	for store, revisions := range map[*Store]map[string]keyRevisions{s.Backup: saved, s: live} {
 		group.Go(func() error {
-			return store.scanKeys(ctx, selection.Keys, func(keyValue *mvccpb.KeyValue) {
+			return store.scanKeys(ctx, selection.Keys, VersionPageSize, func(keyValue *mvccpb.KeyValue) {
 				if selection.ContainsKey(string(keyValue.Key)) {
 					revisions[string(keyValue.Key)] = keyRevisions{keyValue.CreateRevision, keyValue.ModRevision}
 				}
-			}, clientv3.WithKeysOnly(), clientv3.WithLimit(VersionPageSize))
+			}, clientv3.WithKeysOnly())
 		})
 	}
 	err = group.Wait()

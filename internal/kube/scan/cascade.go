@@ -144,10 +144,16 @@ func (s *scanner) readLaterDeletions(
 		}
 	}
 	changes, options := s.selected.changes, client.ListOptions{MinRevision: baseRevision + 1}
+	omitsPods := false
 	if s.selected.selection != scope.getSelection() || s.selected.minRevision > options.MinRevision {
 		// The deletions in the whole cluster determine the scope of a Namespace or CRD, which seldom extends to it.
 		options.DeletionsOnly = scope.ClusterScoped && !scope.AllNamespaces
-		changes = s.listChanges(ctx, scope.getSelection(), options)
+		selections := []kube.Selection{scope.getSelection()}
+		// An archive reads only the listed ranges, whereas a member scans its window once for each.
+		if omitsPods = options.DeletionsOnly && s.store.HasArchive; omitsPods {
+			selections = scope.selectAllButPodsAndEvents()
+		}
+		changes = s.mergeChanges(ctx, nil, selections, options)
 	}
 	isContent := func(ref kube.Ref) bool {
 		return slices.ContainsFunc(ref.ListContainers(), func(container kube.Ref) bool { return containers[container] })
@@ -158,6 +164,9 @@ func (s *scanner) readLaterDeletions(
 				scope.addOwner(ref)
 			}
 		}
+	}
+	if omitsPods {
+		changes = s.mergeChanges(ctx, changes, scope.selectPodsAndEvents(), options)
 	}
 	removals := slices.DeleteFunc(slices.Clone(changes), func(change change) bool {
 		if !change.isRemoval() {
@@ -209,7 +218,7 @@ func (s *scanner) addPuts(ctx context.Context, scope Scope, deletions []change, 
 		}
 	}
 	changes = append(slices.DeleteFunc(changes, change.isRemoval), deletions...)
-	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(b.Revision, a.Revision) })
+	slices.SortStableFunc(changes, compareNewestFirst)
 	return changes
 }
 
@@ -410,7 +419,7 @@ func (s *scanner) readLiveObjects(ctx context.Context, scope Scope) {
 func (s *scanner) scanLivePrefix(ctx context.Context, prefix string, visit func(*kube.Entry)) {
 	if s.err == nil {
 		visitKey := func(keyValue *mvccpb.KeyValue) { visit(s.store.NewEntry(ctx, keyValue)) }
-		s.err = s.store.scanKeys(ctx, client.SelectPrefix(prefix), visitKey, clientv3.WithLimit(listPageSize),
+		s.err = s.store.scanKeys(ctx, client.SelectPrefix(prefix), listPageSize, visitKey,
 			clientv3.WithRev(s.history.Revision))
 	}
 }

@@ -59,6 +59,19 @@ func (s *scanner) listChanges(
 	return slices.Concat(parts...)
 }
 
+func compareNewestFirst(a, b change) int { return cmp.Compare(b.Revision, a.Revision) }
+
+// mergeChanges adds the changes of selections, which are disjoint, to changes. Both are newest first.
+func (s *scanner) mergeChanges(
+	ctx context.Context, changes []change, selections []kube.Selection, options client.ListOptions,
+) []change {
+	for _, selection := range selections {
+		changes = append(changes, s.listChanges(ctx, selection, options)...)
+	}
+	slices.SortStableFunc(changes, compareNewestFirst)
+	return changes
+}
+
 // readOldestRevision returns the first revision of the cluster's window, and sets it in the history.
 func (s *scanner) readOldestRevision(ctx context.Context) int64 {
 	if s.history.OldestRevision == 0 && s.err == nil {

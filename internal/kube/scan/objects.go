@@ -24,6 +24,34 @@ func (s Scope) getSelection() kube.Selection {
 	return kube.Selection{Keys: client.SelectPrefix(s.Prefix)}
 }
 
+// eventAndPodPaths are in key order. Their objects are most of those that a cluster deletes.
+var eventAndPodPaths = []string{kube.PathEvents, kube.PathPods}
+
+// selectAllButPodsAndEvents ignores the scope's namespaces.
+func (s Scope) selectAllButPodsAndEvents() (selections []kube.Selection) {
+	remaining := client.SelectPrefix(s.Prefix)
+	for _, path := range eventAndPodPaths {
+		omitted := kube.SelectRef(kube.Ref{Prefix: s.Prefix, Path: path}).Keys
+		selections = append(selections, kube.Selection{Keys: kube.Keys{Key: remaining.Key, RangeEnd: omitted.Key}})
+		remaining.Key = omitted.RangeEnd
+	}
+	return append(selections, kube.Selection{Keys: remaining})
+}
+
+// selectPodsAndEvents returns a superset of those in the scope.
+func (s Scope) selectPodsAndEvents() (selections []kube.Selection) {
+	namespaces := s.Namespaces
+	if s.AllNamespaces {
+		namespaces = map[string]bool{"": true}
+	}
+	for namespace := range namespaces {
+		for _, path := range eventAndPodPaths {
+			selections = append(selections, kube.SelectRef(kube.Ref{Prefix: s.Prefix, Path: path, Namespace: namespace}))
+		}
+	}
+	return selections
+}
+
 // containsRef does not omit ExcludedResources.
 func (s Scope) containsRef(ref kube.Ref) bool {
 	if ref.Namespace == "" {
@@ -83,13 +111,13 @@ func (s *Store) scanObjects(ctx context.Context, scope Scope, revision int64, vi
 	group.SetLimit(concurrentRequests)
 	for _, prefix := range scope.ListKeyPrefixes(firstRefs) {
 		group.Go(func() error {
-			return source.scanKeys(ctx, client.SelectPrefix(prefix), func(keyValue *mvccpb.KeyValue) {
+			return source.scanKeys(ctx, client.SelectPrefix(prefix), objectPageSize, func(keyValue *mvccpb.KeyValue) {
 				if version := s.NewEntry(ctx, keyValue); version.IsKubernetes() {
 					mutex.Lock()
 					defer mutex.Unlock()
 					visit(version)
 				}
-			}, clientv3.WithLimit(objectPageSize), clientv3.WithRev(revision))
+			}, clientv3.WithRev(revision))
 		})
 	}
 	return group.Wait()
@@ -154,7 +182,6 @@ func (s *Store) ListObjects(
 		keys = client.SelectKey(kube.GetNamespaceRef(keys.Key, selection.Namespace).GetKey())
 	}
 	visitKey := func(keyValue *mvccpb.KeyValue) { addObject(s.NewEntry(ctx, keyValue)) }
-	err = s.selectStore(revision).scanKeys(ctx, keys, visitKey, clientv3.WithLimit(objectPageSize),
-		clientv3.WithRev(revision))
+	err = s.selectStore(revision).scanKeys(ctx, keys, objectPageSize, visitKey, clientv3.WithRev(revision))
 	return objects, err
 }

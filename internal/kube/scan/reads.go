@@ -30,7 +30,7 @@ func (s *Store) ReadPositions(ctx context.Context, positions []Position, visit V
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentRequests)
 	for store, indexes := range indexesByStore {
-		for chunk := range slices.Chunk(indexes, readsPerRequest) {
+		for chunk := range slices.Chunk(indexes, s.limitValueCount(readsPerRequest)) {
 			group.Go(func() error { return store.readChunk(ctx, positions, chunk, visit) })
 		}
 	}

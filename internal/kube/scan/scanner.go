@@ -100,14 +100,20 @@ func (s *Store) ReadGraph(ctx context.Context, request kube.Request, adapters pl
 		scan.readAncestors(ctx, roots)
 		scan.readCascades(ctx, listRoots())
 		scan.readDroppedReferences(ctx)
-		if earlier := listEarlierCascades(listRoots()); len(earlier) > 0 {
-			scan.readAncestors(ctx, earlier)
-			scan.readCascades(ctx, listEarlierCascades(listRoots()))
+		earlierCount := 0
+		readEarlierCascades := func() {
+			if earlier := listEarlierCascades(listRoots()); len(earlier) > earlierCount {
+				earlierCount = len(earlier)
+				scan.readAncestors(ctx, earlier)
+				scan.readCascades(ctx, listEarlierCascades(listRoots()))
+			}
 		}
+		readEarlierCascades()
 		steps, descendants := scan.selectSteps(), listDescendants(listRoots())
 		scan.readAncestors(ctx, slices.Concat(descendants, listDeletedData(scan.getGraph(), descendants)))
 		scan.readBaseValues(ctx, descendants)
 		scan.readRelationsOfDeletedObjects(ctx, steps, descendants)
+		readEarlierCascades() // The relations can include a claim that was deleted before the requested period.
 		scan.readTransientReferences(ctx, descendants)
 	}
 	return scan.getGraph(), scan.err

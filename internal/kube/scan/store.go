@@ -3,6 +3,7 @@ package scan
 import (
 	"context"
 	"iter"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,6 +38,8 @@ type Client interface {
 		writes []*historypb.RestoreWrite) (*historypb.RestoreResponse, error)
 	CheckRestore(ctx context.Context, sourceRevision int64,
 		writes []*historypb.RestoreWrite) (*historypb.RestoreResponse, error)
+	Undelete(ctx context.Context, keys client.Keys, minRevision int64,
+		options client.RestoreOptions) (*historypb.RestoreResponse, error)
 }
 
 // Store reads the objects of the API servers that use one cluster.
@@ -53,6 +56,8 @@ type Store struct {
 	HasArchive bool
 	// isOpaque makes every key and value a plain one.
 	isOpaque bool
+	// omitsContent marks a result of NewMetadataStore.
+	omitsContent bool
 }
 
 // NewStore returns a Store for API servers whose --etcd-prefix is prefix.
@@ -108,17 +113,18 @@ func (s *Store) ReadKeys(ctx context.Context, reads ...clientv3.Op) ([]*mvccpb.K
 
 // ScanPrefix visits the live keys under prefix.
 func (s *Store) ScanPrefix(ctx context.Context, prefix string, visit func(*mvccpb.KeyValue)) error {
-	return s.scanKeys(ctx, client.SelectPrefix(prefix), visit, clientv3.WithLimit(listPageSize))
+	return s.scanKeys(ctx, client.SelectPrefix(prefix), listPageSize, visit)
 }
 
-// scanKeys visits the live keys, in pages of the limit in options.
+// scanKeys visits the live keys, in pages of at most pageSize.
 func (s *Store) scanKeys(
 	ctx context.Context,
 	keys client.Keys,
+	pageSize int,
 	visit func(*mvccpb.KeyValue),
 	options ...clientv3.OpOption,
 ) error {
-	options = append(options, clientv3.WithRange(keys.RangeEnd))
+	options = append(options, clientv3.WithRange(keys.RangeEnd), clientv3.WithLimit(int64(s.limitValueCount(pageSize))))
 	for startKey := keys.Key; ; {
 		requestContext, cancel := s.Client.LimitContext(ctx)
 		page, err := s.Client.Get(requestContext, startKey, options...)
@@ -147,6 +153,9 @@ func (s *Store) NewEntry(ctx context.Context, keyValue *mvccpb.KeyValue) *kube.E
 		return nil
 	}
 	object, err := s.DecodeValue(ctx, string(keyValue.Key), keyValue.Value)
+	if s.omitsContent && !slices.Contains(linkingResources, s.IdentifyKey(string(keyValue.Key), object).Path) {
+		return newMetadataEntry(keyValue, object, err)
+	}
 	return kube.NewEntry(keyValue, object, err)
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/internal/deadline"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/upstream"
@@ -34,6 +36,7 @@ func (s Scanner) ScanRange(
 func (s Scanner) ScanRangeInOrder(
 	ctx context.Context, request *pb.RangeRequest, order Order, visit func([]*mvccpb.KeyValue) error,
 ) (*pb.RangeResponse, error) {
+	ctx = deadline.StartCall(ctx, time.Now())
 	if request.Revision > 0 {
 		return s.countAndScan(ctx, request, order, visit)
 	}
@@ -95,7 +98,7 @@ func (s Scanner) countAndScan(
 	var summary *pb.RangeResponse
 	err := RunInOrder(order, countRequest, func(attempt *pb.RangeRequest) (int64, error) {
 		countRequest = attempt
-		err := s.RunUnaryCall(ctx, attempt, true, func(ctx context.Context, session *upstream.Session) (err error) {
+		err := s.RunRequest(ctx, attempt, true, func(session *upstream.Session) (err error) {
 			summary, err = pb.NewKVClient(session.Connection).Range(ctx, attempt)
 			return err
 		})
@@ -115,26 +118,20 @@ func (s Scanner) countAndScan(
 	})
 }
 
-// scanRemainingKeys is RunCall for scanRange. Consecutive attempts of a linearizable read share the timeout of
-// RunUnaryCall until one receives keys. That attempt has passed its barrier, and needs no quorum to finish.
+// scanRemainingKeys is RunRequest for scanRange. Keys restart the deadline: the client could not resume its stream.
 func (s Scanner) scanRemainingKeys(
 	ctx context.Context, remaining *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error,
 ) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	isTimerRunning, stopTimer := false, func() {}
-	defer func() { stopTimer() }()
-	return s.RunCall(ctx, true, func(session *upstream.Session) error {
-		if !isTimerRunning && !remaining.Serializable {
-			isTimerRunning, stopTimer = true, s.StartReadTimer(cancel)
-		}
-		return upstream.ConvertReadTimeout(ctx, scanRange(ctx, session, remaining, func(
-			versions []*mvccpb.KeyValue,
-		) error {
-			stopTimer()
-			isTimerRunning = false
+	return s.RunRequest(ctx, remaining, true, func(session *upstream.Session) error {
+		hasVisited := false
+		err := scanRange(ctx, session, remaining, func(versions []*mvccpb.KeyValue) error {
+			hasVisited = true
 			return visit(versions)
-		}))
+		})
+		if hasVisited {
+			deadline.RestartCall(ctx)
+		}
+		return err
 	})
 }
 

@@ -90,6 +90,9 @@ func (c Cluster) PlanRestore(source Source) ([]Step, error) {
 	}
 	p.editConfiguration()
 	p.checkSetup(previousDirectory)
+	if source.IsArchive {
+		p.steps[len(p.steps)-1].Description += " Restart the archiver with the --replaces-cluster that it names."
+	}
 	return p.steps, nil
 }
 

@@ -27,9 +27,14 @@ type valueEncoder struct {
 	indexes *dictionaryIndexCache
 }
 
-// dictionaryIndexCache holds the index of the dictionary that was used last. It is safe for concurrent use.
+// dictionaryIndexCache holds the indexes of the two dictionaries that were used last. Between a change of the dictionary
+// and the next Publish, the writer uses the new one and PrepareKeys the old one. It is safe for concurrent use.
 type dictionaryIndexCache struct {
-	mutex      sync.Mutex
+	mutex            sync.Mutex
+	latest, previous indexedDictionary
+}
+
+type indexedDictionary struct {
 	dictionary *record.Dictionary
 	index      *delta.Dictionary
 }
@@ -37,11 +42,14 @@ type dictionaryIndexCache struct {
 func (c *dictionaryIndexCache) getIndex(dictionary *record.Dictionary) *delta.Dictionary {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.dictionary != dictionary {
-		c.dictionary, c.index = dictionary, new(delta.Dictionary)
-		c.index.Reset(dictionary.Values)
+	if c.latest.dictionary != dictionary {
+		c.latest, c.previous = c.previous, c.latest
 	}
-	return c.index
+	if c.latest.dictionary != dictionary {
+		c.latest = indexedDictionary{dictionary: dictionary, index: new(delta.Dictionary)}
+		c.latest.index.Reset(dictionary.Values)
+	}
+	return c.latest.index
 }
 
 // computeDeltaDepth returns the DeltaDepth of a delta against previous, which is a key's newest record or the zero

@@ -72,6 +72,29 @@ func TestEncryptedValuesAreRarelyCopiedAndTakeBoundedSpace(t *testing.T) {
 	require.NoError(t, s.compareContent())
 }
 
+func TestEncryptedValuesOfShortWindowAreRarelyCopied(t *testing.T) {
+	t.Parallel()
+	const keyCount, windowRevisionCount, roundEventCount = 1000, 700, 100
+	disk := &packedCountingFS{FS: memfs.New(1)}
+	s := newTestStore(t, disk, "/data")
+	for number := range keyCount {
+		s.writeKey(formatKey(number), s.generateBytes(encryptedValueBytes))
+	}
+	// Only the last window is counted, when expiry has reached its steady state.
+	for range 4 {
+		disk.packedBytes = 0
+		for range windowRevisionCount / roundEventCount {
+			s.writeEncryptedEvents(roundEventCount, keyCount)
+			s.retainRevisions(windowRevisionCount, false)
+			require.NoError(t, s.finishMaintenance())
+		}
+	}
+	require.NoError(t, s.compareContent())
+	amplification := 1 + float64(disk.packedBytes)/(windowRevisionCount*encryptedValueBytes)
+	require.Greater(t, amplification, 1.5, "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: expiry copies files that are mostly live, so each byte is written about twice")
+}
+
 func TestErasureRewritesOnlyEncryptedFilesWithDiscardedValues(t *testing.T) {
 	t.Parallel()
 	const keyCount = 1000

@@ -18,7 +18,7 @@ import (
 
 const reasonHiddenData = "it has or had data or other dependents that you cannot read"
 
-// graphLimit bounds the concurrent calls of readGraph, each of which can hold the values of a whole namespace.
+// graphLimit bounds the concurrent calls of readGraph, each of which can hold the metadata of a whole namespace.
 var graphLimit = semaphore.NewWeighted(4)
 
 // CheckDependencies finds the writes that the planner would decide wrongly, because a related object appears to be
@@ -80,12 +80,13 @@ func (v *View) readGraph(ctx context.Context, writes []protocol.PlannedWrite) (*
 		}
 		readsLiveObjects = readsLiveObjects || write.Action != kube.ActionCreate
 	}
-	deletions, err := v.Store.ReadGraph(ctx, request, adapters)
+	store := v.Store.NewMetadataStore()
+	deletions, err := store.ReadGraph(ctx, request, adapters)
 	if err != nil || !readsLiveObjects {
 		return deletions, err
 	}
 	history := deletions.History
-	objects, err := v.Store.ListObjects(ctx, request.Selection, history.Revision)
+	objects, err := store.ListObjects(ctx, request.Selection, history.Revision)
 	for _, live := range objects {
 		ref := v.Store.IdentifyKey(string(live.Key), live.Object)
 		history.Versions = append(history.Versions, graph.Version{Ref: ref, Entry: live})

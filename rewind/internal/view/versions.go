@@ -5,8 +5,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"iter"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
@@ -15,41 +18,64 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kube/scan"
 )
 
-// encodePageToken returns the position after last. The store's own tokens can contain hidden keys.
-func encodePageToken(last *historypb.Version) []byte {
-	return append(binary.AppendVarint(nil, last.GetRevision()), last.GetKey()...)
+// pageToken is the position after a visible version. The store's own tokens can contain hidden keys.
+type pageToken struct {
+	// revision is that of the last change or, with isPredating, the last one of which no change has been listed.
+	revision int64
+	// lastKey is nil in the first page.
+	lastKey []byte
+	// isPredating is true if all changes have been listed, and the versions that predate the window up to lastKey.
+	isPredating bool
 }
 
-func decodePageToken(token []byte) (revision int64, key []byte, err error) {
-	revision, length := binary.Varint(token)
-	if length <= 0 || revision < 1 || length == len(token) {
-		return 0, nil, fmt.Errorf("%w: pageToken is not the nextPageToken of a response", ErrInvalidRequest)
+// advancePast moves the token past version.
+func (t *pageToken) advancePast(version *historypb.Version) {
+	if !version.GetPredatesWindow() {
+		t.revision = version.GetRevision()
+	} else if !t.isPredating && t.lastKey != nil {
+		t.revision--
 	}
-	return revision, token[length:], nil
+	t.lastKey, t.isPredating = version.GetKey(), version.GetPredatesWindow()
 }
 
-// ListVersions returns one page. The versions that predate the window are all in the last one.
+func (t *pageToken) encodeToken() []byte {
+	revision := t.revision
+	if t.isPredating {
+		revision = -revision
+	}
+	return append(binary.AppendVarint(nil, revision), t.lastKey...)
+}
+
+func decodePageToken(token []byte) (pageToken, error) {
+	signedRevision, length := binary.Varint(token)
+	revision := max(signedRevision, -signedRevision)
+	if length <= 0 || revision < 1 || length == len(token) {
+		return pageToken{}, fmt.Errorf("%w: pageToken is not the nextPageToken of a response", ErrInvalidRequest)
+	}
+	return pageToken{revision: revision, lastKey: token[length:], isPredating: signedRevision < 0}, nil
+}
+
+// ListVersions returns one page.
 func (v *View) ListVersions(
 	ctx context.Context,
 	request *historypb.ListVersionsRequest,
 ) (response *historypb.ListVersionsResponse, err error) {
 	limit := min(cmp.Or(max(request.GetLimit(), 0), scan.VersionPageSize), scan.VersionPageSize)
 	options := client.ListOptions{
-		MinRevision: max(request.GetMinRevision(), 0), MaxRevision: request.GetMaxRevision(), PageSize: limit,
-		DeletionsOnly: request.GetDeletionsOnly(), WithValues: request.GetWithValues(),
-		WithPrevious: request.GetWithPrevious(),
+		MinRevision: max(request.GetMinRevision(), 0), PageSize: limit, DeletionsOnly: request.GetDeletionsOnly(),
+		WithValues: request.GetWithValues(), WithPrevious: request.GetWithPrevious(),
 	}
 	if options.MinRevision > 0 {
 		options.MinRevision = max(options.MinRevision, v.oldestRevision+1)
 	}
-	// The versions of the revision MaxRevision are skipped, up to that of lastKey.
-	var lastKey []byte
+	position := pageToken{revision: request.GetMaxRevision()}
 	if len(request.GetPageToken()) > 0 {
-		if options.MaxRevision, lastKey, err = decodePageToken(request.GetPageToken()); err != nil {
-			return nil, err
-		}
+		position, err = decodePageToken(request.GetPageToken())
 	}
-	if options.MaxRevision, err = v.resolveRevision(options.MaxRevision); err != nil {
+	if err == nil && !position.isPredating {
+		position.revision, err = v.resolveRevision(position.revision)
+	}
+	if err != nil {
 		return nil, err
 	}
 	response = &historypb.ListVersionsResponse{Revision: v.revision}
@@ -59,27 +85,84 @@ func (v *View) ListVersions(
 	} else if !isSingleKey {
 		options.KeyContains = "/" + v.namespace + "/"
 	}
-	pageBytes := 0
-	for version, err := range v.Client.ListVersions(ctx, keys, options) {
+	listVersions, pageBytes := v.listVersionsAfterChange, 0
+	if position.isPredating {
+		listVersions = v.listPredatingVersions
+	}
+	for version, err := range listVersions(ctx, keys, options, position) {
 		if err != nil || v.authorizationErr != nil {
 			return nil, cmp.Or(v.authorizationErr, err)
-		}
-		if lastKey != nil && version.GetRevision() == options.MaxRevision {
-			if bytes.Equal(version.GetKey(), lastKey) {
-				lastKey = nil
-			}
-			continue
 		}
 		if !bytes.Contains(version.GetKey(), request.GetKeyContains()) || !v.admitVersion(ctx, version, isSingleKey) {
 			continue
 		}
+		position.advancePast(version)
 		response.Versions, pageBytes = append(response.Versions, version), pageBytes+proto.Size(version)
-		if !version.GetPredatesWindow() && (int64(len(response.Versions)) == limit || pageBytes >= maxPageBytes) {
-			response.NextPageToken = encodePageToken(version)
+		if int64(len(response.Versions)) == limit || pageBytes >= maxPageBytes {
+			response.NextPageToken = position.encodeToken()
 			break
 		}
 	}
 	return response, v.authorizationErr
+}
+
+// listVersionsAfterChange skips the changes in the revision of start, up to that of its lastKey.
+func (v *View) listVersionsAfterChange(
+	ctx context.Context,
+	keys client.Keys,
+	options client.ListOptions,
+	start pageToken,
+) iter.Seq2[*historypb.Version, error] {
+	return func(yield func(*historypb.Version, error) bool) {
+		options.MaxRevision = start.revision
+		for version, err := range v.Client.ListVersions(ctx, keys, options) {
+			if start.lastKey != nil && version.GetRevision() == start.revision {
+				if bytes.Equal(version.GetKey(), start.lastKey) {
+					start.lastKey = nil
+				}
+			} else if !yield(version, err) {
+				return
+			}
+		}
+	}
+}
+
+// listPredatingVersions continues after start. It lists from the oldest revision, so that the store scans no changes.
+func (v *View) listPredatingVersions(
+	ctx context.Context,
+	keys client.Keys,
+	options client.ListOptions,
+	start pageToken,
+) iter.Seq2[*historypb.Version, error] {
+	return func(yield func(*historypb.Version, error) bool) {
+		// A single key has one such version, which start follows.
+		for needsList := keys.RangeEnd != ""; needsList; {
+			window, err := v.Client.GetRetention(ctx)
+			if err == nil && window.GetOldestRevision() == options.MaxRevision {
+				err = rpctypes.ErrCompacted // The cause was not that the window had advanced.
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			keys.Key, options.MaxRevision = max(keys.Key, string(start.lastKey)), window.GetOldestRevision()
+			needsList = false
+			for version, err := range v.Client.ListVersions(ctx, keys, options) {
+				if needsList = errors.Is(err, rpctypes.ErrCompacted); needsList {
+					break
+				}
+				// The window can have passed versions that were listed as changes.
+				isListed := err == nil && (!version.GetPredatesWindow() || version.GetRevision() > start.revision ||
+					bytes.Equal(version.GetKey(), start.lastKey))
+				if isListed {
+					continue
+				}
+				if start.lastKey = version.GetKey(); !yield(version, err) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // narrowKeys returns the keys of request that can be in the view. Its Key is empty if there is none.

@@ -2,9 +2,11 @@ package view
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -193,7 +195,8 @@ func checkVersions(t *testing.T, v *View, history *referenceHistory, keys client
 		}
 		// The token depends only on the visible versions.
 		if request.PageToken = page.NextPageToken; int64(len(page.Versions)) == limit {
-			require.Equal(t, encodePageToken(page.Versions[limit-1]), page.NextPageToken)
+			last := page.Versions[limit-1]
+			require.Equal(t, (&pageToken{revision: last.Revision, lastKey: last.Key}).encodeToken(), page.NextPageToken)
 		} else {
 			require.Empty(t, page.NextPageToken)
 		}
@@ -322,19 +325,20 @@ func TestView(t *testing.T) {
 }
 
 func FuzzDecodePageToken(f *testing.F) {
-	f.Add(encodePageToken(&historypb.Version{Revision: 300, Key: []byte("/registry/pods/shop/web")}))
+	for _, isPredating := range []bool{false, true} {
+		f.Add((&pageToken{300, []byte("/registry/pods/shop/web"), isPredating}).encodeToken())
+	}
 	f.Add([]byte{0xff, 0xff})
-	f.Fuzz(func(t *testing.T, token []byte) {
-		revision, key, err := decodePageToken(token)
+	f.Add(append(binary.AppendVarint(nil, math.MinInt64), 'k'))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		token, err := decodePageToken(encoded)
 		if err != nil {
 			require.ErrorIs(t, err, ErrInvalidRequest)
 			return
 		}
-		require.Positive(t, revision)
-		decodedRevision, decodedKey, err := decodePageToken(
-			encodePageToken(&historypb.Version{Revision: revision, Key: key}),
-		)
+		require.Positive(t, token.revision)
+		decoded, err := decodePageToken(token.encodeToken())
 		require.NoError(t, err)
-		require.Equal(t, []any{revision, key}, []any{decodedRevision, decodedKey})
+		require.Equal(t, token, decoded)
 	})
 }

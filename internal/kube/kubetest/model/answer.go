@@ -44,15 +44,16 @@ func (r *Run) answerChoices(request *Request, choices []Choice) (hasAnswered boo
 // findIntendedRevision returns the element of revisions at which ref had the version that the user intends, or zero.
 // Of two objects that need the name, the user intends the newer one.
 func (n *intent) findIntendedRevision(ref Ref, revisions []int64) (intendedRevision int64, isRequired bool) {
-	if live := n.findLive(ref); live != nil && !n.isCancelable(live) &&
-		(!n.request.OverwritesRecreated || !live.isIntact()) {
-		return 0, false
+	live := n.findLive(ref)
+	if live != nil && !n.isCancelable(live) && (!n.request.OverwritesRecreated || !live.isIntact()) {
+		return n.findUpdateRevision(live, revisions)
 	}
 	for _, e := range n.expectations {
 		if e.item.Ref != ref || !e.isRequired && !e.needsAnswer && e.item.key != n.request.Key || n.isDeclined(e.item) {
 			continue
 		}
-		isRequired = isRequired || n.mustRecreate(e)
+		// No answer gives the name of a terminating object to another one.
+		isRequired = isRequired || n.mustRecreate(e) && (!n.isCancelable(live) || e.item == live)
 		for _, revision := range revisions {
 			item := n.findAt(ref, revision)
 			if item == nil || item.lineage != e.item.lineage {
@@ -71,4 +72,23 @@ func (n *intent) findIntendedRevision(ref Ref, revisions []int64) (intendedRevis
 		}
 	}
 	return intendedRevision, isRequired
+}
+
+// findUpdateRevision is findIntendedRevision for the live object item, which keeps its name. An exclusion would drop
+// its update.
+func (n *intent) findUpdateRevision(item *incarnation, revisions []int64) (intendedRevision int64, isRequired bool) {
+	if !n.mustUpdate(item) {
+		return 0, false
+	}
+	for _, revision := range revisions {
+		source := n.findAt(item.Ref, revision)
+		switch {
+		case source == nil || source.lineage != item.lineage:
+		case n.isRestoredContent(item, GetContent(source.getIntactObject(revision))):
+			intendedRevision = revision
+		case revisions[0] < n.request.Revision && n.request.Revision < revision:
+			intendedRevision = n.request.Revision // It lies between the first and the last value.
+		}
+	}
+	return intendedRevision, !n.isRestoredContent(item, GetContent(item.object))
 }

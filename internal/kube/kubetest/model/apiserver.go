@@ -45,8 +45,8 @@ type Cluster struct {
 	hasEagerOperator bool
 	// hasGracefulExits lets the Pods of Jobs exit with 0 while they are terminating.
 	hasGracefulExits bool
-	// racingRevisions are those at which a user deleted an object under a deleted parent. At substitutedRevisions, a
-	// controller makes that request instead of the user.
+	// racingRevisions are those at which a user deleted an object under a deleted parent, or removed a reference to a
+	// deleted owner. At substitutedRevisions, a controller makes that request instead of the user.
 	racingRevisions, substitutedRevisions []int64
 }
 

@@ -84,7 +84,7 @@ func (c *Cluster) executeRequest(command Command) {
 	case VerbRemoveOwner:
 		owners := filterSlice(c.listOwners(target.object), func(owner *incarnation) bool { return owner.Ref == command.Owner })
 		if len(owners) > 0 {
-			updateObject(c, target, func(object Object) { removeOwner(object, owners[0].uid) })
+			c.removeOwnerAsUser(target, owners[0])
 		}
 	case VerbDelete:
 		c.deleteAsUser(target, command.Policy, c.newDirectDeletion())
@@ -123,9 +123,11 @@ func (c *Cluster) deleteAsUser(item *incarnation, policy metav1.DeletionPropagat
 		return
 	}
 	revision := c.getRevision() + 1
-	if len(c.listDeletedParents(item)) > 0 {
+	parents := c.listDeletedParents(item)
+	if len(parents) > 0 {
 		c.racingRevisions = append(c.racingRevisions, revision)
 	}
+	truth.followsParent = slices.Contains(newCascadedDeletion(parents...).causes, truth.getLastCause())
 	if slices.Contains(c.substitutedRevisions, revision) {
 		c.deleteEagerly(item, policy)
 		return
@@ -143,4 +145,16 @@ func (c *Cluster) deleteAll(namespace string) {
 			c.runControllers(pickElement(c.random, 0, 2, 6, unlimitedWrites))
 		}
 	}
+}
+
+// removeOwnerAsUser races with the controllers if owner is deleted, and item has another one.
+func (c *Cluster) removeOwnerAsUser(item, owner *incarnation) {
+	revision := c.getRevision() + 1
+	if !owner.isIntact() && !isOrphaning(owner) && len(item.object.GetOwnerReferences()) > 1 {
+		c.racingRevisions = append(c.racingRevisions, revision)
+	}
+	if slices.Contains(c.substitutedRevisions, revision) {
+		c.actor, item.droppedOwners = ActorOperator, append(item.droppedOwners, owner)
+	}
+	updateObject(c, item, func(object Object) { removeOwner(object, owner.uid) })
 }

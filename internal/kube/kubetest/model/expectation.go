@@ -54,11 +54,24 @@ func (c *Cluster) deriveIntent(request Request, recreated map[lineage]Object) *i
 		for _, root := range roots {
 			if root.item.key != request.Key {
 				owners, intendedOwners := root.item.deletion.owners, n.listOwners(root.intended)
-				root.needsOwner = len(owners) > 0 && len(intendedOwners) > 0
+				// The restore of a revision inside a cascade may write the value before it, which can have no owner.
+				written := recreated[root.item.lineage]
+				precedesOwners := !request.IsUndelete && written != nil &&
+					slices.ContainsFunc(root.alternatives, func(object Object) bool {
+						return len(object.GetOwnerReferences()) == 0 && GetContent(object) == GetContent(written)
+					})
+				root.needsOwner = len(owners) > 0 && len(intendedOwners) > 0 && !precedesOwners
 				root.isRequired = root.isRequired && n.hasFutureOwner(owners) && n.hasFutureOwner(intendedOwners) &&
 					(root.item.Kind.isData() || !n.prunesAll(intendedOwners))
 			}
 			n.addExpectation(root)
+		}
+	}
+	// A twin repeats the answers of the other intent, and --include is a request for that object.
+	for _, candidate := range request.Includes {
+		ref, _ := ParseKey(candidate.Key)
+		if item, _ := n.findIncluded(ref); item != nil && !item.isLive() && len(n.listExpectations(item.lineage)) == 0 {
+			n.addExpectation(newExpectation(item, item.deletion.getLastCause(), false))
 		}
 	}
 	for _, item := range c.live {
@@ -278,8 +291,8 @@ func (n *intent) hasLostStorage(e *expectation) bool {
 	if volume, isVolume := e.intended.(*corev1.PersistentVolume); isVolume {
 		return volume.Spec.PersistentVolumeReclaimPolicy == corev1.PersistentVolumeReclaimDelete
 	}
-	claim, isClaim := e.intended.(*corev1.PersistentVolumeClaim)
-	return isClaim && (claim.Spec.VolumeName == "" || !n.findVolume(claim).isIntact())
+	claim := e.item.getIntactObject(math.MaxInt64)
+	return e.item.Kind == Claim && isBound(claim) && !n.findVolume(claim).isIntact()
 }
 
 // mustRecreate reports whether a plan that omits the item of e is wrong.

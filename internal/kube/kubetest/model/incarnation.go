@@ -39,6 +39,8 @@ type deletion struct {
 	// revertsRevival is true for the prune of an object that a restore had recreated after a deletion without a deleted
 	// parent.
 	revertsRevival bool
+	// followsParent is true if the same command had deleted a parent, whose cascade would have included the object.
+	followsParent bool
 	// causes are those of triggers, or the deletion's own one.
 	causes []*cause
 	// revision is that of the first write that marked or removed the object.
@@ -170,7 +172,9 @@ func (i *incarnation) listRootRevisions() (revisions []int64) {
 		triggers = slices.Concat(triggers, d.owners)
 	}
 	for _, trigger := range triggers {
-		if !slices.Contains(i.droppedOwners, trigger) {
+		// A controller with a stale cache can add a dropped reference again.
+		isReferenced := findOwnerReference(i.getIntactObject(d.revision), trigger.uid) != nil
+		if isReferenced || !slices.Contains(i.droppedOwners, trigger) {
 			revisions = append(revisions, trigger.listRootRevisions()...)
 		}
 	}

@@ -252,8 +252,7 @@ func (j *judgment) checkOmissions() {
 		if j.isExcluded(item) || !j.isStable(item) {
 			continue
 		}
-		if intended != nil && (item.Kind.isData() || !hasController(item.object) && !hasController(intended)) &&
-			!j.isRestoredContent(item, GetContent(final)) {
+		if j.mustUpdate(item) && !j.isRestoredContent(item, GetContent(final)) {
 			j.reportViolation(NoOmission, "omission of an update", "%s, expected %q", item, GetContent(intended))
 		}
 		if j.request.Prune && final != nil && slices.Contains(j.newer, item) && j.mustPrune(item) &&
@@ -261,6 +260,13 @@ func (j *judgment) checkOmissions() {
 			j.reportViolation(NoOmission, "omission of a prune", "%s", item)
 		}
 	}
+}
+
+// mustUpdate reports whether the request restores the content of the live object item, which no controller determines.
+func (n *intent) mustUpdate(item *incarnation) bool {
+	intended := n.updates[item]
+	return intended != nil && n.isStable(item) &&
+		(item.Kind.isData() || !hasController(item.object) && !hasController(intended))
 }
 
 // mustPrune is false for an object with a controller, a Job's Pod, and what only the API server can delete or its owner.
@@ -283,7 +289,8 @@ func (j *judgment) applyWrites() {
 			item := j.findLive(write.Ref)
 			incarnations := j.byLineage[item.lineage]
 			earlier := getLast(incarnations[:len(incarnations)-1])
-			revertsRevival := earlier != nil && (earlier.deletion.isDirect() || earlier.deletion.finalized != nil)
+			revertsRevival := earlier != nil &&
+				(earlier.deletion.isDirect() && !earlier.deletion.followsParent || earlier.deletion.finalized != nil)
 			j.recordDeletion(item, deletion{causes: []*cause{j.cause}, revertsRevival: revertsRevival})
 			j.removeObject(item)
 		} else {
@@ -412,7 +419,8 @@ func (j *judgment) checkListing() {
 		earlier := incarnations[len(incarnations)-2]
 		for _, child := range earlier.deletedChildren {
 			if child.Kind.isData() && !slices.Contains(child.droppedOwners, earlier) &&
-				child == getLast(j.byRef[child.Ref]) && !child.existsAt(j.cause.baseRevision) &&
+				child == getLast(j.byRef[child.Ref]) && !child.isLive() &&
+				child.removalRevision <= j.cause.baseRevision &&
 				child.deletion.revision > j.request.Revision && !j.isDeclined(child) &&
 				(!j.request.Prune || !j.isNewer(child)) && !slices.Contains(j.plan.OmittedKeys, child.key) {
 				j.reportViolation(NoOmission, "deleted child is not listed", "%s of %s", child, item)

@@ -6,11 +6,14 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	corev1 "k8s.io/api/core/v1"
 
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest/model"
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest/modeladapter"
@@ -71,6 +74,30 @@ func TestFormerlyWrongPlans(t *testing.T) {
 		{"UnwritableFinalizedDataIsChoice", model.Incident, 9013196},
 		{"OnlyDataSurvivesOmittedOwner", model.Incident, 9019241},
 		{"KeptStatefulSetHasClaimChoice", model.ConcurrentIncident, 9018473},
+		{"NameChoiceOffersLiveObjectAndChild", model.Incident, 9001944},
+		{"NameChoiceOffersContentOfOverwrittenNamespace", model.Incident, 9028990},
+		{"NameChoiceOffersFinalizedOriginal", model.ConcurrentIncident, 9019889},
+		{"SelectedObjectNeedsOwnerAtDeletion", model.Racing, 5074408},
+		{"ReferenceAddedAgainCountsAsRoot", model.Racing, 8027372},
+		{"ChildOfOpenChoiceIsNoConflict", model.Incident, 1964},
+		{"ChildCreatedDuringCascadeKeepsFormerOwner", model.Racing, 21030600},
+		{"DataCreatedDuringCascadeKeepsFormerOwner", model.Racing, 21042527},
+		{"OwnerDroppedBeforeSourceIsNoIntermediateOwner", model.ConcurrentIncident, 21035984},
+		{"TerminatingClaimOfRecreatedStatefulSetIsChoice", model.ConcurrentIncident, 308},
+		{"UnchangedOlderHolderIsNotOverwritten", model.ConcurrentIncident, 22011544},
+		{"PruneRunsNoFinalizerOfControlledDependent", model.Racing, 22030168},
+		{"CancellationCountsFormerOwner", model.Incident, 22002684},
+		{"CancellationCountsOwnerAtDeletion", model.ConcurrentIncident, 23023336},
+		{"RepeatedIncludeAfterCancellationWritesNothing", model.ConcurrentIncident, 23020026},
+		{"UndoRecreatesCollectedIntermediateOwner", model.Racing, 24055075},
+		{"UnchangedHolderKeepsChoiceForChildren", model.Incident, 30054451},
+		{"HolderAboutToBeCollectedIsNotOverwritten", model.ConcurrentIncident, 30021756},
+		{"RecreatedFormerOwnerDoesNotCount", model.Sequential, 31033929},
+		{"DataOfTerminatingDefinitionIsNotPruned", model.Racing, 31029292},
+		{"NewerChildHasValueBeforeItsNamespaceDeletion", model.ConcurrentIncident, 31007624},
+		{"ClaimDeletedBeforePeriodHasItsCascade", model.Sequential, 32173368},
+		{"FinalizedDataOfFormerOwnerIsChoice", model.Sequential, 33038055},
+		{"SelectedFinalizedDataOfFormerOwnerIsRecreated", model.Sequential, 33061123},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			if run := model.RunSeed(test.scenario, test.seed, modeladapter.PlanRewind); run.Violation != nil {
@@ -80,19 +107,49 @@ func TestFormerlyWrongPlans(t *testing.T) {
 	}
 }
 
-// TestOpenViolations has the open histories of journal/rewind-oracle.md. Seed 8027372 is an error of the oracle.
+// TestOpenViolations has the open histories of journal/rewind-oracle.md.
 func TestOpenViolations(t *testing.T) {
 	for scenario, seeds := range map[model.Scenario][]uint64{
-		model.Racing:             {5074408, 8027372},
-		model.Incident:           {9001944, 9028990},
-		model.ConcurrentIncident: {9019889},
+		model.Sequential: {33026931, 33051023, 33087624, 33107619},
+		model.Racing:     {33013121},
 	} {
 		for _, seed := range seeds {
 			require.NotNil(t, model.RunSeed(scenario, seed, modeladapter.PlanRewind).Violation,
 				"the expected failure of %s seed %d did not occur: move it to TestFormerlyWrongPlans", scenario, seed)
 		}
 	}
-	t.Skip("expected failure: a dependent returns without its owner, or a name choice has no revision")
+	t.Skip("expected failure: a plan omits finalized data, or keeps a UID that is cached as absent")
+}
+
+// TestOracleDetectsEditedPlans breaks the results of the planner, which needs no build, unlike a planted bug.
+func TestOracleDetectsEditedPlans(t *testing.T) {
+	isUnboundClaim := func(write model.Write) bool {
+		ref, _ := model.ParseKey(write.Key)
+		object, _ := model.DecodeObject(ref.Kind, write.Value)
+		claim, isClaim := object.(*corev1.PersistentVolumeClaim)
+		return write.Value != nil && isClaim && claim.Spec.VolumeName == ""
+	}
+	for expectedKind, editPlan := range map[string]func(*model.Plan){
+		"omission of an object": func(plan *model.Plan) { plan.Writes = slices.DeleteFunc(plan.Writes, isUnboundClaim) },
+		"conflict without a cause": func(plan *model.Plan) {
+			if len(plan.Conflicts) > 0 {
+				plan.Conflicts = append(plan.Conflicts, model.Conflict{Key: "/registry/secrets/shop/unrelated"})
+			}
+		},
+	} {
+		planner := func(history []model.Version, request model.Request, now time.Time) (model.Plan, error) {
+			plan, err := modeladapter.PlanRewind(history, request, now)
+			editPlan(&plan)
+			return plan, err
+		}
+		isDetected := false
+		for seed := uint64(0); seed < 1000 && !isDetected; seed++ {
+			violation := model.RunSeed(model.Racing, seed, planner).Violation
+			isDetected = violation != nil && strings.HasPrefix(violation.Kind, expectedKind) &&
+				model.RunSeed(model.Racing, seed, modeladapter.PlanRewind).Violation == nil
+		}
+		require.True(t, isDetected, "no history has the violation %q", expectedKind)
+	}
 }
 
 func TestPlannerSatisfiesProperties(t *testing.T) {

@@ -23,23 +23,64 @@ func (r *Run) checkRefusal(n *intent, plan Plan) {
 		r.reportViolation(NoNeedlessRefusal, "refusal of an ordinary cancellation", "%s",
 			fmt.Sprint(plan.Choices, plan.Conflicts))
 	}
-	if len(plan.Conflicts) > 0 && len(plan.Choices) == 0 && isSettled && !n.hasObstacle() {
-		r.reportViolation(NoNeedlessRefusal, "conflict without a cause", "%s: %s", plan.Conflicts[0].Key, plan.Conflicts[0].Reason)
+	if !isSettled {
+		return
+	}
+	if unjustified := n.listUnjustifiedConflicts(plan); len(unjustified) > 0 {
+		r.reportViolation(NoNeedlessRefusal, "conflict without a cause", "%s: %s", unjustified[0].Key,
+			unjustified[0].Reason)
 	}
 }
 
-// hasObstacle reports whether the state of the cluster can justify a conflict.
-func (n *intent) hasObstacle() bool {
-	for _, e := range n.expectations {
+// listUnjustifiedConflicts returns the conflicts whose object has no obstacle, and needs no object that has a choice or
+// a justified conflict.
+func (n *intent) listUnjustifiedConflicts(plan Plan) []Conflict {
+	var refused []Ref
+	for _, choice := range plan.Choices {
+		ref, _ := ParseKey(choice.Key)
+		refused = append(refused, ref)
+	}
+	conflicts := slices.Clone(plan.Conflicts)
+	for count := 0; count != len(conflicts); {
+		count = len(conflicts)
+		conflicts = slices.DeleteFunc(conflicts, func(conflict Conflict) bool {
+			ref, _ := ParseKey(conflict.Key)
+			isJustified := n.hasObstacle(ref) ||
+				slices.ContainsFunc(refused, func(other Ref) bool { return n.needsObject(ref, other) })
+			if isJustified {
+				refused = append(refused, ref)
+			}
+			return isJustified
+		})
+	}
+	return conflicts
+}
+
+// needsObject reports whether a write of ref without one of other would fail or do harm.
+func (n *intent) needsObject(ref, other Ref) bool {
+	needsOther := func(container Ref) bool {
+		return !n.findLive(container).isIntact() && (container == other ||
+			slices.ContainsFunc(n.expectations, func(e *expectation) bool {
+				return e.item.Ref == container && slices.ContainsFunc(n.byRef[other], e.item.wasOwnedBy)
+			}))
+	}
+	return slices.ContainsFunc(n.byRef[ref], func(item *incarnation) bool {
+		live := n.findLive(other)
+		return slices.ContainsFunc(item.containerRefs, needsOther) ||
+			!live.isIntact() && slices.Contains(n.listAncestors(item)[1:], live) ||
+			item.Kind == StatefulSet && other.Namespace == ref.Namespace && isReplicaClaim(other, ref.Name)
+	})
+}
+
+// hasObstacle reports whether the state of the cluster can justify a conflict of ref.
+func (n *intent) hasObstacle(ref Ref) bool {
+	for _, e := range filterSlice(n.expectations, func(e *expectation) bool { return e.item.Ref == ref }) {
 		item := e.item
 		lacksContainer := slices.ContainsFunc(item.containerRefs, func(container Ref) bool {
 			return !n.findLive(container).isIntact() &&
 				!slices.ContainsFunc(n.expectations, func(e *expectation) bool { return e.item.Ref == container && e.isRequired })
 		})
 		if item.Kind == StatefulSet && n.condemnsOrphans(item.Ref, e.intended) {
-			return true
-		}
-		if n.mayHaveFinalizedUnwritableData(item) {
 			return true
 		}
 		isNamed := item.key == n.request.Key
@@ -49,20 +90,15 @@ func (n *intent) hasObstacle() bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(n.incarnations, func(item *incarnation) bool {
-		return n.request.isUndo() && n.isSelected(item) && max(item.removalRevision, item.versions[len(item.versions)-1].revision) > n.request.LastWritten ||
-			item.isLive() && n.isObstacle(item)
+	return slices.ContainsFunc(n.byRef[ref], func(item *incarnation) bool {
+		return n.isWrittenSinceRestore(item) || item.isLive() && n.isObstacle(item)
 	})
 }
 
-// mayHaveFinalizedUnwritableData reports whether data whose Namespace is absent was deleted while the finalizer of item
-// was pending. The choice about it is then a conflict.
-func (n *intent) mayHaveFinalizedUnwritableData(item *incarnation) bool {
-	return hasFinalizer(item.object, CleanupFinalizer) &&
-		slices.ContainsFunc(n.incarnations, func(data *incarnation) bool {
-			return data.Kind.isData() && !n.hasIntactContainers(data.Ref) && data.isDeletedAt(item.removalRevision) &&
-				!data.isDeletedAt(item.deletion.revision)
-		})
+// isWrittenSinceRestore reports whether the request is an undo that selects item, and another write has followed.
+func (n *intent) isWrittenSinceRestore(item *incarnation) bool {
+	return n.request.isUndo() && n.isSelected(item) &&
+		max(item.removalRevision, item.versions[len(item.versions)-1].revision) > n.request.LastWritten
 }
 
 // undoesBinding reports whether intended precedes the binding of a Pod or claim whose last version is last.
@@ -93,10 +129,17 @@ func (n *intent) isObstacle(item *incarnation) bool {
 		item.Kind == StatefulSet && intended != nil && losesClaims(item.object, intended) {
 		return true
 	}
-	if n.request.Prune && slices.Contains(n.newer, item) && needsAPIServerDeletion(item) {
-		return true
+	if !n.request.Prune || !slices.Contains(n.newer, item) {
+		return false
 	}
-	return n.request.Prune && slices.ContainsFunc(n.listAncestors(item)[1:], func(ancestor *incarnation) bool {
-		return slices.Contains(n.newer, ancestor) && !ancestor.Kind.isContainer()
+	return needsAPIServerDeletion(item) || slices.ContainsFunc(n.live, func(dependent *incarnation) bool {
+		return slices.Contains(n.listAncestors(dependent)[1:], item) && !n.isDispensable(dependent)
 	})
+}
+
+// isDispensable reports whether a prune may delete the live object item, or let the garbage collector delete it.
+func (n *intent) isDispensable(item *incarnation) bool {
+	isRebuilt := hasController(item.object) && !item.Kind.isData() && !hasFinalizer(item.object, CleanupFinalizer)
+	isPruned := slices.Contains(n.newer, item) && !n.isExcluded(item) && !needsAPIServerDeletion(item)
+	return n.findSource(item.Ref) == nil && !n.isWrittenSinceRestore(item) && (isRebuilt || isPruned)
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// maxSubstitutionCount limits FindTwin to the subsets of the last racing deletions.
+// maxSubstitutionCount limits FindTwin to the subsets of the last racing requests.
 const maxSubstitutionCount = 8
 
 func (r *Run) executeAll(commands []Command) *Run {
@@ -38,7 +38,7 @@ func (r *Run) Minimize() *Run {
 
 // FindTwin shows that the store's history does not determine the intent of the wrong plan of r. It returns a run with
 // the same versions, byte for byte, and the same requests, in which that plan is right, because a controller made
-// deletions that a user made in r. It returns nil if there is none.
+// requests that a user made in r. It returns nil if there is none.
 func (r *Run) FindTwin() *Run {
 	revisions := r.cluster.racingRevisions
 	revisions = revisions[max(0, len(revisions)-maxSubstitutionCount):]

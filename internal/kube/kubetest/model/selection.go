@@ -72,7 +72,10 @@ func (n *intent) selectName(last *incarnation) (roots []expectation) {
 	}
 	current := getLast(n.byLineage[source.lineage])
 	if current.isLive() {
-		n.updates[current] = source.getIntactObject(revision)
+		// The inclusion of a deleted object gives the live one that object's content instead.
+		if included, _ := n.findIncluded(last.Ref); included == nil || included.lineage == current.lineage {
+			n.updates[current] = source.getIntactObject(revision)
+		}
 		return nil
 	}
 	reversed := current.deletion.getLastCause()

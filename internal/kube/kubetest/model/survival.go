@@ -50,9 +50,20 @@ func (j *judgment) checkSurvival() {
 // owner.
 func (j *judgment) isRoutineDeletion(item *incarnation) bool {
 	isAdopted := slices.ContainsFunc(item.deletion.triggers, func(trigger *incarnation) bool {
-		return slices.Contains(item.deletion.owners, trigger) &&
-			!hasOwner(item.getIntactObject(j.cause.baseRevision+int64(len(j.writes))), trigger.lineage)
+		// The garbage collector can first finish an orphaning.
+		for revision := j.cause.baseRevision + int64(len(j.writes)); revision < item.deletion.revision; revision++ {
+			if slices.Contains(item.deletion.owners, trigger) &&
+				!hasOwner(item.getIntactObject(revision), trigger.lineage) &&
+				hasOwner(item.getIntactObject(item.deletion.revision), trigger.lineage) {
+				return true
+			}
+		}
+		return false
 	})
+	if volume, isVolume := item.object.(*corev1.PersistentVolume); isVolume && item.deletion.isDirect() {
+		claim := j.byUID[volume.Spec.ClaimRef.UID]
+		return !claim.isIntact() && claim.deletion.revision > j.cause.baseRevision && j.isRoutineDeletion(claim)
+	}
 	finalized := item.deletion.finalized
 	isUnrelated := finalized != nil && !slices.Contains(finalized.deletion.causes, j.cause) &&
 		!slices.Contains(j.listRecreated(), finalized)

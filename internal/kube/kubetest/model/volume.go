@@ -40,6 +40,8 @@ func getVolumeRef(claim *corev1.PersistentVolumeClaim) Ref {
 	return Ref{Kind: Volume, Name: cmp.Or(claim.Spec.VolumeName, "pvc-"+string(claim.UID))}
 }
 
+func isBound(claim Object) bool { return claim.(*corev1.PersistentVolumeClaim).Spec.VolumeName != "" }
+
 func (c *Cluster) findVolume(claim Object) *incarnation {
 	return c.findLive(getVolumeRef(claim.(*corev1.PersistentVolumeClaim)))
 }

@@ -27,7 +27,8 @@ func (n *intent) isInterruptedRun(e *expectation) bool {
 			other.Name > e.item.Name
 	})
 	keepsFailure := n.request.KeepOutcome && bounds.maxFailed+bounds.precedingCount > *job.Spec.BackoffLimit
-	return !isSuperseded && !keepsFailure && !e.item.deletion.isDirect() &&
+	keepsSuccess := n.request.KeepOutcome && findCondition(job, batchv1.JobComplete) != nil
+	return !isSuperseded && !keepsFailure && !keepsSuccess && !e.item.deletion.isDirect() &&
 		slices.Contains(cronJob.deletion.causes, e.reversed) && findOutcome(e.item.getIntactObject(e.reversed.baseRevision)) == nil &&
 		bounds.maxSucceeded < *job.Spec.Completions && bounds.maxFailed <= *job.Spec.BackoffLimit
 }
@@ -36,7 +37,10 @@ func (n *intent) isInterruptedRun(e *expectation) bool {
 func (n *intent) isFinishedWork(e *expectation) bool {
 	if job, isJob := e.item.getIntactObject(e.reversed.baseRevision).(*batchv1.Job); isJob {
 		successes := filterSlice(n.listWorkPods(e.item), func(pod *incarnation) bool {
-			return pod.result == podSucceeded
+			// The restore that recreated the Job has decided about the Pods that had exited with 0 while terminating.
+			isDecided := pod.isDeletedAt(e.item.getCreateRevision()) &&
+				(pod.result == podSucceededLate || pod.result == podAborted)
+			return pod.result == podSucceeded || isDecided
 		})
 		hasCompleted := findCondition(e.item.object, batchv1.JobComplete) != nil &&
 			(!n.request.RepeatWork || len(successes) >= int(*job.Spec.Completions))

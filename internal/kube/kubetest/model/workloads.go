@@ -1,6 +1,8 @@
 package model
 
 import (
+	"math"
+
 	appsv1 "k8s.io/api/apps/v1"
 	batchv1 "k8s.io/api/batch/v1"
 )
@@ -42,13 +44,15 @@ func (n *intent) addReplicaClaims(set *incarnation, firstOrdinal int32, intended
 	for ordinal := firstOrdinal; ordinal < *intended.(*appsv1.StatefulSet).Spec.Replicas; ordinal++ {
 		claims := n.byRef[getReplicaClaimRef(set.Ref, ordinal)]
 		for _, claim := range claims {
-			if claim.isLive() {
+			if claim.isLive() && !n.isCancelable(claim) {
 				continue
 			}
 			wasAvailable := claim.removalRevision > max(set.getCreateRevision(), n.request.Revision) &&
 				(set.isIntact() || claim.getCreateRevision() < set.deletion.revision)
 			e := newExpectation(claim, claim.deletion.getLastCause(), isRequired && wasAvailable && len(claims) == 1)
 			e.needsAnswer = claim.deletion.isDirect()
+			// A claim that has never been bound held no data, so its direct deletion is no choice.
+			e.isRequired = e.isRequired && (!e.needsAnswer || isBound(claim.getIntactObject(math.MaxInt64)))
 			n.addExpectation(e)
 		}
 	}
