@@ -14,9 +14,10 @@ const (
 	V3
 	V4
 	V5
+	V6
 
 	// Max is the highest version that this build supports.
-	Max = V5
+	Max = V6
 	// Previous is the highest version of PreviousRelease, the oldest release beside which this build runs. No member
 	// serves clients below it, although the data of every version opens.
 	Previous        = V4
