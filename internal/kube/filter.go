@@ -43,6 +43,13 @@ func (f *Filter) HasTerms() bool {
 // HasSelector reports whether the filter depends on the metadata of objects.
 func (f *Filter) HasSelector() bool { return len(f.Labels) > 0 || f.Release != nil }
 
+// HasPositiveLabelTerm reports whether an object without labels fails Labels.
+func (f *Filter) HasPositiveLabelTerm() bool {
+	return slices.ContainsFunc(f.Labels, func(requirement labels.Requirement) bool {
+		return !slices.Contains(negativeOperators, requirement.Operator())
+	})
+}
+
 // IsRecord reports whether ref is a record of Release.
 func (f *Filter) IsRecord(ref Ref) bool {
 	return f.Release != nil && f.Release.GetRecordNumber(ref) != 0

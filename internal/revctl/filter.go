@@ -19,7 +19,7 @@ import (
 
 func (f *targetFlags) registerFilterFlags(command *cobra.Command) {
 	command.Flags().StringArrayVarP(&f.selectors, "selector", "l", nil,
-		"only the objects that match the label `SELECTOR` before or after their change; with -n alone, also cluster-scoped ones")
+		"only the objects that match the label `SELECTOR` before or after their change; with -n alone and a positive term, also cluster-scoped ones")
 	command.Flags().StringVar(&f.helmRelease, "helm-release", "",
 		"only the objects and records of the Helm release `NAME`")
 	command.Flags().StringArrayVar(&f.exclusions, "exclude", nil, "omit each `TYPE[/NAME]`, NAMESPACE/TYPE/NAME, /KEY or /PREFIX/")
@@ -52,7 +52,9 @@ func (a *app) resolveTarget(ctx context.Context, flags targetFlags, arguments []
 			return nil, fmt.Errorf("--selector %q: %w", selector, err)
 		}
 		selected.filter.Labels = append(selected.filter.Labels, requirements...)
-		selected.WithClusterScoped, selected.arguments = selected.Namespace != "", append(selected.arguments, "-l", selector)
+		selected.arguments = append(selected.arguments, "-l", selector)
+		// Negative terms alone would match nearly every Node and ClusterRoleBinding.
+		selected.WithClusterScoped = selected.Namespace != "" && selected.filter.HasPositiveLabelTerm()
 	}
 	for _, list := range flags.exclusions {
 		for exclusion := range strings.SplitSeq(list, ",") {

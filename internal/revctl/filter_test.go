@@ -48,6 +48,22 @@ func (l keyList) formatNames() string {
 	return strings.Join(slices.Compact(names), " ")
 }
 
+func TestNegativeSelectorPrunesNoClusterScopedObject(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	term.putNamespace("shop", "shop")
+	revision := term.putConfigMap("shop/settings", "", "old")
+	term.putConfigMap("shop/created", "app=web", "new")
+	term.putClusterRole("role", "")
+	for selectors, expectedNames := range map[string]string{
+		"-l !hotfix": "created", "-l app!=db": "created", "-l app=web -l !hotfix": "created role",
+		"-l !hotfix,app": "created role",
+	} {
+		var report struct{ Steps keyList }
+		term.decodeOutput(&report, "restore -n shop %s --revision %d --prune --dry-run", selectors, revision)
+		require.Equal(t, expectedNames, report.Steps.formatNames(), selectors)
+	}
+}
+
 func TestFiltersSelectOneRelease(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{})
 	term.putNamespace("shop", "shop")
