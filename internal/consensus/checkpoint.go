@@ -14,10 +14,6 @@ const (
 	maxCheckpointInterval    = 10 * time.Second
 	checkpointBytesPerSecond = 256 << 10
 	idleCheckpointInterval   = time.Minute
-	// maxPinnedLogFactor is the multiple of Config.RetainedLogBytes up to which a leader keeps its log for a follower
-	// that is catching up, and pinTimeout the follower's silence after which it no longer does.
-	maxPinnedLogFactor = 32
-	pinTimeout         = 10 * time.Second
 )
 
 type checkpointState struct {
@@ -118,6 +114,7 @@ func (n *Node) tickCheckpoints() {
 	if n.isCheckpointDue() {
 		n.applySignal.notify()
 	}
+	n.announceInstallation()
 	// This must not wait for the next checkpoint, which may need the space that it frees.
 	if index := n.getObsoleteIndex(); index > n.checkpoints.truncatedIndex {
 		n.truncateLog(index)
@@ -167,36 +164,6 @@ func (n *Node) stepMaintenance() bool {
 		n.checkpoints.durable, n.checkpoints.persist = n.checkpoints.captured, nil
 		n.truncateLog(n.getObsoleteIndex())
 	})
-}
-
-// SetMaxLogBytes limits the entries that are kept for other members to the newest maxBytes.
-func (n *Node) SetMaxLogBytes(maxBytes int64) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.checkpoints.maxLogBytes = max(1, maxBytes)
-}
-
-// getObsoleteIndex returns the highest index that neither this member nor a follower that is catching up needs.
-func (n *Node) getObsoleteIndex() uint64 {
-	return min(n.limitToUnneededIndex(n.config.Log.GetRetentionIndex(n.config.RetainedLogBytes)), n.checkpoints.durable.Index)
-}
-
-// limitToUnneededIndex lowers index, so that no follower that is catching up needs an entry up to it, as far as the
-// limits on the size of the log allow.
-func (n *Node) limitToUnneededIndex(index uint64) uint64 {
-	log := n.config.Log
-	if n.leadership != nil {
-		for _, member := range n.applied.Membership.Members {
-			if n.leadership.followers.IsActive(member.ID, n.now, pinTimeout) {
-				index = min(index, n.getNeededIndex(member.ID))
-			}
-		}
-		index = max(index, log.GetRetentionIndex(maxPinnedLogFactor*n.config.RetainedLogBytes))
-	}
-	if maxBytes := n.checkpoints.maxLogBytes; maxBytes > 0 {
-		index = max(index, log.GetRetentionIndex(maxBytes))
-	}
-	return index
 }
 
 func (n *Node) truncateLog(index uint64) {

@@ -217,10 +217,7 @@ func (n *Node) takeHeartbeatTime(response *raftpb.Message) {
 // Invariant: only an index below the commit index is withheld from Raft, so no commit waits for it.
 func (n *Node) divertAcknowledgement(id, index uint64) bool {
 	streams := n.leadership.catchUps
-	// A distant follower always trails by many entries.
-	isFinished := streams[id] != nil && streams[id].IsFinishedBy(index) && index >= n.config.Log.GetRetentionIndex(maxRaftBacklogBytes)
-	if isFinished || !n.isBacklogLarge(index) {
-		delete(streams, id)
+	if n.tryFinishCatchUp(id, index) {
 		return false
 	}
 	if streams[id] == nil {
@@ -276,7 +273,8 @@ func (n *Node) sendForgedAppend(id, previousIndex uint64, entries []*raftpb.Entr
 }
 
 // routeMessages distributes the messages of a Ready. It drops MsgSnap, for which tickLeader calls requestSnapshotFetch,
-// and the appends that follow one which the network has refused, because the follower would reject them.
+// the appends that a finished catchup.Stream has in flight, and those that follow one which the network has refused,
+// because the follower would reject them.
 //
 // Invariants: after a refused append Raft probes that follower, so it sends the dropped entries again. A vote request
 // waits until its term and log position are durable: a grant names only the term, so a restarted candidate that had
@@ -291,6 +289,9 @@ func (n *Node) routeMessages(raftMessages []*raftpb.Message, mustSync bool) {
 		case raftpb.MsgStorageApply:
 			n.queueApply(raftMessage.GetEntries(), raftMessage.GetResponses())
 		case raftpb.MsgApp:
+			if n.isStreamedAppend(raftMessage) {
+				continue
+			}
 			n.removeProbeEntries(raftMessage)
 			if slices.Contains(unreachableIDs, raftMessage.GetTo()) {
 				n.metrics.droppedAppends.Inc()
@@ -306,6 +307,9 @@ func (n *Node) routeMessages(raftMessages []*raftpb.Message, mustSync bool) {
 		default:
 			n.sendRaft(raftMessage)
 		}
+	}
+	if n.leadership != nil {
+		clear(n.leadership.streamedIndexes)
 	}
 	n.queueAppend(nil, voteRequests, false)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/voskar-cloud/revstore/internal/consensus/absence"
@@ -25,6 +26,10 @@ type leadership struct {
 	uncommitted []appendedEntry
 	// catchUps holds the followers whose acknowledgements are withheld from Raft.
 	catchUps map[uint64]*catchup.Stream
+	// streamedIndexes holds, until the next Ready, the last index that each finished catchup.Stream has sent.
+	streamedIndexes map[uint64]uint64
+	// announcesNeededIndex reports that the last control.FirstNeededIndex asked the followers to keep entries.
+	announcesNeededIndex bool
 	// unreadAppends holds the appends of catchUps that wait for stepLogRead, in order, including the one in progress.
 	unreadAppends []unreadAppend
 	// acknowledgingIDs holds the followers that have acknowledged entries since they last showed a loss of data. Raft's
@@ -55,6 +60,7 @@ func (n *Node) startLeadership() {
 		acknowledgingIDs: map[uint64]bool{},
 		resendTimes:      map[uint64]time.Duration{},
 		catchUps:         map[uint64]*catchup.Stream{},
+		streamedIndexes:  map[uint64]uint64{},
 		sequencer:        proposal.NewSequencer(n.config.StateMachine.IsUrgentCommand),
 		proposers:        map[uint64]proposerState{},
 		lastChangeIndex:  n.lastIndex,
@@ -83,7 +89,7 @@ func (n *Node) getStableCommitIndex() uint64 {
 		return min(n.commitIndex, n.appends.durableLast.Index)
 	}
 	// A queued write can still replace later entries.
-	return n.raft.BasicStatus().Applied
+	return max(n.raft.BasicStatus().Applied, n.appends.durableCommit)
 }
 
 // isBacklogLarge reports whether the log after index holds more committed entries than Raft may send at once, or one
@@ -92,6 +98,27 @@ func (n *Node) isBacklogLarge(index uint64) bool {
 	stableIndex := n.getStableCommitIndex()
 	return index < stableIndex && (n.config.Log.IsOnlyOnDisk(index+1) ||
 		stableIndex-index > maxRaftBacklogCount || index < n.config.Log.GetRetentionIndex(maxRaftBacklogBytes))
+}
+
+// tryFinishCatchUp reports whether Raft can serve follower id, which has acknowledged index. If so, it ends its
+// catchup.Stream.
+func (n *Node) tryFinishCatchUp(id, index uint64) (isFinished bool) {
+	lead := n.leadership
+	stream := lead.catchUps[id]
+	// A distant or slowly syncing follower always trails by many entries.
+	if stream != nil && stream.IsFinishedBy(index) && !lead.hasUnreadAppend(id) && !n.config.Log.IsOnlyOnDisk(index+1) {
+		lead.streamedIndexes[id] = stream.GetSentIndex()
+	} else if n.isBacklogLarge(index) {
+		return false
+	}
+	delete(lead.catchUps, id)
+	return true
+}
+
+// isStreamedAppend reports whether request repeats entries that a finished catchup.Stream has in flight.
+func (n *Node) isStreamedAppend(request *raftpb.Message) bool {
+	entryCount := uint64(len(request.GetEntries()))
+	return n.leadership != nil && entryCount > 0 && request.GetIndex()+entryCount <= n.leadership.streamedIndexes[request.GetTo()]
 }
 
 // getNeededIndex returns the index after which a follower needs the log.
@@ -129,6 +156,7 @@ func (n *Node) tickLeader() {
 		}
 	}
 	lead.sequencer.DropExpiredRecords()
+	n.announceNeededIndex()
 	n.sendIndirectPings()
 	n.updateAbsence()
 	n.transferIfDue()

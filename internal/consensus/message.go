@@ -62,6 +62,10 @@ type control struct {
 	ResignedTerm uint64 `json:"resignedTerm,omitempty"`
 	// ReceivingTerm tells the leader of that term that the sender is in the middle of receiving one of its messages.
 	ReceivingTerm uint64 `json:"receivingTerm,omitempty"`
+	// IsInstalling reports that the sender is installing a snapshot, and needs the entries after it.
+	IsInstalling bool `json:"isInstalling,omitempty"`
+	// FirstNeededIndex is the lowest index that a follower of the sender has yet to receive.
+	FirstNeededIndex uint64 `json:"firstNeededIndex,omitempty"`
 	// Silences holds the time since the last message of each voter that the sender does not hear.
 	Silences map[uint64]time.Duration `json:"silences,omitempty"`
 	// LogStall precedes a heartbeat response, and is the time for which the sender has waited for one write of its log.

@@ -92,6 +92,7 @@ type Node struct {
 	logRead     logReadState
 	removal     removalState
 	checkpoints checkpointState
+	pins        logPins
 	fetch       fetchState
 	ticks       tickState
 	checked     checkedState
@@ -124,6 +125,7 @@ func New(config Config) (*Node, error) {
 		fetchSignal:       make(signal, 1),
 		logReadSignal:     make(signal, 1),
 		tickSignal:        make(signal, 1),
+		pins:              logPins{installationExpiries: map[uint64]time.Duration{}},
 		stopped:           make(chan struct{}),
 		now:               config.Clock.ReadMonotonic(),
 	}
@@ -261,6 +263,10 @@ func (n *Node) handleMessage(from uint64, received *message) {
 	case received.control.ReceivingTerm == n.term && n.leadership != nil:
 		n.recordTransmission(from)
 		n.recordAppendProgress(from)
+	case received.control.IsInstalling:
+		n.pins.installationExpiries[from] = n.now + pinTimeout
+	case received.control.FirstNeededIndex > 0 && from == n.leaderID:
+		n.pins.announcedIndex, n.pins.announcedExpiry = received.control.FirstNeededIndex-1, n.now+pinTimeout
 	case received.control.Silences != nil:
 		n.contacts.HandleReport(n.now, n.applied.Membership, received.control.Silences)
 	case received.control.LogStall > 0 && n.leadership != nil:

@@ -53,6 +53,15 @@ func removeEntries(log *wal.Log, last logentry.Position) error {
 // alignLog makes log continue from state. A checkpoint can be ahead of the log, because a snapshot is installed,
 // and a committed entry applied, without waiting for the local log.
 func alignLog(log *wal.Log, state State) (loadedLog, error) {
+	loaded, err := alignEntries(log, state)
+	if err != nil {
+		return loaded, err
+	}
+	// Raft reads these under the Node's mutex.
+	return loaded, log.CacheUncommittedEntries(state.Index)
+}
+
+func alignEntries(log *wal.Log, state State) (loadedLog, error) {
 	if floor, hasFloor := getDroppedStateFloor(log, state); hasFloor {
 		// The log stays complete, so a restart finds the same floor. raftStorage presents it to Raft as an empty one.
 		return loadedLog{}, removeEntries(log, floor)
@@ -193,7 +202,8 @@ func (n *Node) hasEntry(position logentry.Position) bool {
 	return n.applied.Index > 0 && err == nil && term == position.Term
 }
 
-// Entries reads no committed entry from the disk, because a stalled read would block every input of the Node.
+// Entries reads no entry from the disk, because a stalled read would block every input of the Node. The log caches all
+// entries above getStableCommitIndex, except between the end of a sync and finishAppend.
 func (s *raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	n := s.node
 	entries, uncachedBytes, err := s.GetCachedEntries(low, high, maxBytes)

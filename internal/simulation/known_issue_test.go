@@ -86,28 +86,6 @@ func TestRollbackWithinChangeTimeToleranceLosesNoWrite(t *testing.T) {
 	t.Skip("expected failure: a copy that is restored within 50 ms of its last write counts as intact")
 }
 
-// This test is expected to fail: see journal/bugs/stalled-log-read-blocks-member.md.
-func TestRestartedLeaderReadsUncommittedEntriesWithoutMutex(t *testing.T) {
-	c := newCluster(1, getTraceWriter())
-	err := c.runScenario(func() {
-		c.foundCluster(3)
-		requireProgress(c, c.members...)
-		leader := c.findLeader()
-		*restrictCampaigns(c) = leader
-		release := holdMessages(c, func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgApp })
-		startWrite(c, leader)
-		c.runFor(100 * time.Millisecond)
-		restartMember(leader)
-		requireLeader(c, leader)
-		c.runFor(100 * time.Millisecond)
-		stallLogReads(c, leader, time.Second)
-		release(matchNone)
-		c.runFor(time.Second)
-	})
-	require.ErrorContains(t, err, "under the mutex", "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: a stalled read of an uncommitted entry blocks its leader")
-}
-
 func TestScenarioVoterThatMissedTwoRemovalsNeedsNoOperator(t *testing.T) {
 	runMembershipScenario(t, 5, func(c *cluster, members []*member) {
 		stopMembers(members[2])

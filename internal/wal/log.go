@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"math"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -107,15 +108,17 @@ type Log struct {
 
 	// mutex guards the fields below, and is never held during I/O. Only the writing goroutine changes state,
 	// positions, cache and files, so it reads them without the mutex.
-	mutex         sync.RWMutex
-	state         logState
-	positions     []position      // positions[i] is entry state.baseIndex+1+i
-	cache         []*raftpb.Entry // a suffix of the log that includes every unsynced entry
-	cacheBytes    int64
-	files         []*logFile // consecutive sequences, ending with activeFile
-	spareFile     *logFile   // the durable successor of activeFile, or nil
-	obsoleteFiles []*logFile // no durable state refers to them
-	isClosed      bool
+	mutex      sync.RWMutex
+	state      logState
+	positions  []position      // positions[i] is entry state.baseIndex+1+i
+	cache      []*raftpb.Entry // a suffix of the log that includes every unsynced entry
+	cacheBytes int64
+	// cachesUncommitted is set by CacheUncommittedEntries.
+	cachesUncommitted bool
+	files             []*logFile // consecutive sequences, ending with activeFile
+	spareFile         *logFile   // the durable successor of activeFile, or nil
+	obsoleteFiles     []*logFile // no durable state refers to them
+	isClosed          bool
 }
 
 // IsVerified reports whether, at Open, the log was marked complete and its files were provably those last written:
@@ -313,8 +316,26 @@ func (l *Log) writeEncodedGroup(header *groupHeader, group []byte) error {
 	return file.writeDurably(group, l.writeOffset)
 }
 
+// CacheUncommittedEntries loads the entries above both committedIndex and the stored commit index. From then on, no
+// entry above the stored commit index is evicted, whatever Options.CacheBytes. It must not be concurrent with a write.
+func (l *Log) CacheUncommittedEntries(committedIndex uint64) error {
+	firstCachedIndex := l.getLastIndex() + 1 - uint64(len(l.cache))
+	entries, err := l.Entries(max(committedIndex, l.state.commit, l.state.baseIndex)+1, firstCachedIndex, math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, entry := range entries {
+		l.cacheBytes += getRecordBytes(entry)
+	}
+	l.cache, l.cachesUncommitted = append(entries, l.cache...), true
+	return nil
+}
+
 func (l *Log) evictEntries() {
-	for len(l.cache) > len(l.positions) || l.cacheBytes > l.options.CacheBytes {
+	for len(l.cache) > len(l.positions) ||
+		l.cacheBytes > l.options.CacheBytes && (!l.cachesUncommitted || l.cache[0].GetIndex() <= l.state.commit) {
 		l.cacheBytes -= getRecordBytes(l.cache[0])
 		l.cache[0] = nil
 		l.cache = l.cache[1:]

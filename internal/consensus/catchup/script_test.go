@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/voskar-cloud/revstore/internal/consensus/scripttest"
@@ -25,4 +26,14 @@ func TestScripts(t *testing.T) {
 			return lastIndexes
 		}
 	})
+}
+
+// The follower acknowledges all messages in flight at once, as after one sync.
+func TestWindowDoublesInEachRoundTrip(t *testing.T) {
+	stream := NewStream(1, tracker.NewInflights(20, 0), time.Second)
+	for _, expectedCount := range []uint64{2, 4, 8, 16, 20, 20} {
+		index := stream.GetSentIndex()
+		stream.HandleAcknowledgement(0, index, func(previousIndex uint64) (uint64, uint64) { return previousIndex + 1, 1 })
+		require.Equal(t, expectedCount, stream.GetSentIndex()-index)
+	}
 }

@@ -1,8 +1,8 @@
 // Package catchup paces the committed entries that a leader sends to a follower which is far behind.
 //
 // Raft would fill that follower's whole window at once, reading megabytes of log while no write advances, and has no
-// setting that paces it. So the leader withholds the follower's acknowledgements from Raft, and answers each with a few
-// messages of its own, until the backlog is small. See journal/consensus-structure.md.
+// setting that paces it. So the leader withholds the follower's acknowledgements from Raft, and answers them with
+// messages of its own, until it has sent the whole backlog. See journal/consensus-structure.md.
 package catchup
 
 import (
@@ -11,8 +11,9 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// messagesPerAcknowledgement still fills the window of a distant follower, by doubling in every round trip.
-const messagesPerAcknowledgement = 2
+// growthFactor is the number of messages that are sent for each acknowledged one. One acknowledgement covers all messages
+// of a sync, so the amount in flight doubles in every round trip until it fills the window.
+const growthFactor = 2
 
 // SendFunc sends one append that continues after previousIndex. It returns the last index and the size of its entries,
 // or a lastIndex of zero if it sent nothing.
@@ -38,6 +39,9 @@ func NewStream(sentIndex uint64, inflights *tracker.Inflights, resendTimeout tim
 // GetMatchIndex returns the highest acknowledged index.
 func (s *Stream) GetMatchIndex() uint64 { return s.matchIndex }
 
+// GetSentIndex returns the highest index that was passed to the follower.
+func (s *Stream) GetSentIndex() uint64 { return s.sentIndex }
+
 // IsFinishedBy reports whether an acknowledgement of index leaves only the entries of about one round trip.
 func (s *Stream) IsFinishedBy(index uint64) bool { return s.hasSentAll && index > s.matchIndex }
 
@@ -52,8 +56,10 @@ func (s *Stream) HandleAcknowledgement(now time.Duration, index uint64, send Sen
 		index, s.sentIndex = s.matchIndex, s.matchIndex
 	}
 	s.matchIndex, s.sentIndex, s.progressTime = index, max(s.sentIndex, index), now
+	previousCount := s.inflights.Count()
 	s.inflights.FreeLE(index)
-	for count := 0; count < messagesPerAcknowledgement && !s.inflights.Full(); count++ {
+	maxSentCount := growthFactor * max(1, previousCount-s.inflights.Count())
+	for count := 0; count < maxSentCount && !s.inflights.Full(); count++ {
 		lastIndex, sizeBytes := send(s.sentIndex)
 		s.hasSentAll = lastIndex == 0
 		if s.hasSentAll {
