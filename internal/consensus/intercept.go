@@ -232,24 +232,26 @@ func (n *Node) divertAcknowledgement(id, index uint64) bool {
 		n.raft.ReportUnreachable(id)
 		streams[id] = catchup.NewStream(sentIndex, tracker.NewInflights(maxInflightMessages, maxInflightBytes), n.config.ElectionTimeout)
 	}
+	messageCount := 0
 	streams[id].HandleAcknowledgement(n.now, index, func(previousIndex uint64) (uint64, uint64) {
-		return n.sendCommittedEntries(id, previousIndex)
+		messageCount++
+		return n.sendCommittedEntries(id, previousIndex, messageCount > maxInlineAppendCount)
 	})
 	return true
 }
 
-// sendCommittedEntries is the catchup.SendFunc of follower id.
+// sendCommittedEntries is the catchup.SendFunc of follower id. If isDeferred, stepLogRead sends the append.
 //
 // Invariant: the forged append is one that Raft could have sent. It carries only entries up to
 // getStableCommitIndex, at which the log on disk equals Raft's.
-func (n *Node) sendCommittedEntries(id, previousIndex uint64) (lastIndex, sizeBytes uint64) {
+func (n *Node) sendCommittedEntries(id, previousIndex uint64, isDeferred bool) (lastIndex, sizeBytes uint64) {
 	entries, uncachedBytes, err := n.config.Log.GetCachedEntries(previousIndex+1, n.getStableCommitIndex()+1, maxCatchUpMessageBytes)
 	if err != nil || len(entries) == 0 {
 		return 0, 0
 	}
 	lead := n.leadership
 	queued := unreadAppend{followerID: id, previousIndex: previousIndex, lastIndex: previousIndex + uint64(len(entries))}
-	if uncachedBytes == 0 && !lead.hasUnreadAppend(id) {
+	if uncachedBytes == 0 && !isDeferred && !lead.hasUnreadAppend(id) {
 		n.sendForgedAppend(id, previousIndex, entries)
 	} else if !slices.Contains(lead.unreadAppends, queued) {
 		lead.unreadAppends = append(lead.unreadAppends, queued)

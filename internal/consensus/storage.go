@@ -16,6 +16,8 @@ import (
 const (
 	// maxCatchUpMessageBytes bounds how much log is read for one message to a lagging follower.
 	maxCatchUpMessageBytes = 64 << 10
+	// maxInlineAppendCount bounds those messages that are encoded while the Node handles one acknowledgement.
+	maxInlineAppendCount = 2
 	// Raft itself serves a follower whose backlog is within both limits. It sends all of it at once, one entry a message.
 	maxRaftBacklogCount = 64
 	maxRaftBacklogBytes = 1 << 20

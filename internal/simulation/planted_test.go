@@ -277,7 +277,7 @@ var scriptedBugs = []plantedBug{
 		{"consensus/storage.go", "MaxSizePerMsg:             0", "MaxSizePerMsg: 1 << 16"},
 	}, "a probe of member [0-9]+ has"},
 	{"LaggingFollowerReceivesItsBacklogInBursts", []edit{
-		{"consensus/intercept.go", "!n.isBacklogLarge(index)", "true"},
+		{"consensus/leader.go", "else if n.isBacklogLarge(index)", "else if false"},
 	}, "messages at once"},
 	{"LaggingFollowerReceivesFewLargeEntriesInBursts", []edit{
 		{"consensus/leader.go", " || index < n.config.Log.GetRetentionIndex(maxRaftBacklogBytes)", ""},
