@@ -69,3 +69,9 @@ const (
 	// ExportSuspendsLeases makes an export fence reject renewals and suspend expiry, and its removal restart all leases.
 	ExportSuspendsLeases = Feature(V5)
 )
+
+// The features of version 6.
+const (
+	// JumpNotice makes the jump after a loss keep the revisions up to that of the commit notice with which its entry starts.
+	JumpNotice = Feature(V6)
+)
