@@ -27,8 +27,25 @@ type build struct {
 	flags  []string
 }
 
-func getReleasedBuild(t *testing.T) build {
-	return build{binary: clustertest.FindTool(t, "revstore-"+clusterversion.PreviousRelease)}
+// release is a released commit from which a rolling upgrade works, with the highest cluster version that it supports.
+type release struct {
+	commit  string
+	version clusterversion.Version
+}
+
+var (
+	oldestRelease = release{clusterversion.PreviousRelease, clusterversion.Previous}
+	newestRelease = release{"cab6a331", clusterversion.V5}
+)
+
+func (r release) getBuild(t *testing.T) build {
+	return build{binary: clustertest.FindTool(t, "revstore-"+r.commit)}
+}
+
+func runForEachRelease(t *testing.T, test func(*testing.T, release)) {
+	for _, source := range []release{oldestRelease, newestRelease} {
+		t.Run(source.commit, func(t *testing.T) { test(t, source) })
+	}
 }
 
 func getCurrentBuild(t *testing.T) build {

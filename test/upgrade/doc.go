@@ -1,4 +1,4 @@
-// Package upgrade tests the rolling upgrade from the previous release and the return to it, under a verified load, and
-// the refusal of an older release. revstore-c534272, revctl-c534272 and revstore-b848b8a must be on PATH;
-// .ci/install-tools builds them.
+// Package upgrade tests the rolling upgrade from the last two releases and the return to them, under a verified load,
+// and the refusal of an older release. Their programs, such as revstore-c534272, must be on PATH; .ci/install-tools
+// builds them.
 package upgrade

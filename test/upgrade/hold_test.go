@@ -37,7 +37,7 @@ func (c *mixedCluster) requireMarker(member *localcluster.Member, expectedRevisi
 }
 
 func TestOneMemberHoldsVersionUntilFinalize(t *testing.T) {
-	released, current, holding := getReleasedBuild(t), getCurrentBuild(t), getHoldingBuild(t)
+	released, current, holding := oldestRelease.getBuild(t), getCurrentBuild(t), getHoldingBuild(t)
 	c := newMixedCluster(clustertest.NewContext(t), t, localcluster.Config{MemberCount: 3})
 	members := c.GetMembers()
 	first, second, third := members[0], members[1], members[2]
@@ -54,13 +54,13 @@ func TestOneMemberHoldsVersionUntilFinalize(t *testing.T) {
 	t.Log("the member still holds the version while it is down")
 	require.NoError(t, first.Kill())
 	c.requireFinalizeRefused("start, reconnect or remove node1")
-	require.Regexp(t, `node1 +\w+ +unreachable\s+node2 +\w+ +5 +no`, c.requireRevctl("cluster-version"))
+	require.Regexp(t, `node1 +\w+ +unreachable\s+node2 +\w+ +6 +no`, c.requireRevctl("cluster-version"))
 	c.restartMember(first, holding)
 
 	t.Log("a refused finalization has no later effect")
 	c.restartMember(third, released)
 	c.requireFinalizeRefused("upgrade node3")
-	require.Contains(t, c.requireRevctl("cluster-version", "show"), "Version 5 needs node3 to be upgraded")
+	require.Contains(t, c.requireRevctl("cluster-version", "show"), "Version 6 needs node3 to be upgraded")
 	require.Contains(t, c.requireRevctl("status", "--endpoints", third.ClientURL), "version is 4.")
 	c.restartMember(third, current)
 	c.requireHeld(second)
@@ -69,7 +69,7 @@ func TestOneMemberHoldsVersionUntilFinalize(t *testing.T) {
 	c.moveLeader(second)
 	proxy := clustertest.AddProxy(t, c.Cluster, localcluster.ProxyConfig{Endpoints: []string{third.ClientURL}})
 	output = c.requireRevctl("cluster-version", "finalize", "--yes", "--endpoints", proxy.ClientURL)
-	require.Contains(t, output, "The cluster version is 5.")
+	require.Contains(t, output, "The cluster version is 6.")
 	require.NotContains(t, c.requireRevctl("status"), "held")
 	c.waitForVersion(clusterversion.Max, members...)
 	require.Equal(t, "0", c.getMetric(first, "revstore_cluster_version_held"))
@@ -77,16 +77,17 @@ func TestOneMemberHoldsVersionUntilFinalize(t *testing.T) {
 	t.Log("a repetition succeeds while a member is down, and the released build refuses its data")
 	revision := c.writeRevision(c.newClient(third))
 	require.NoError(t, third.Stop())
-	require.Contains(t, c.requireRevctl("cluster-version", "finalize"), "already 5")
+	require.Contains(t, c.requireRevctl("cluster-version", "finalize"), "already 6")
 	c.startServer(&third.Server, released)
-	c.requireRefusal(third, "version (is )?5")
+	c.requireRefusal(third, "version (is )?6")
 	c.restartMember(third, holding)
 	c.requireMarker(third, revision)
 }
 
 func TestRestoredClusterHoldsVersionOfItsBackup(t *testing.T) {
 	for expected, source := range map[clusterversion.Version]build{
-		clusterversion.Previous: getReleasedBuild(t), clusterversion.Max: getCurrentBuild(t),
+		oldestRelease.version: oldestRelease.getBuild(t), newestRelease.version: newestRelease.getBuild(t),
+		clusterversion.Max: getCurrentBuild(t),
 	} {
 		original := newMixedCluster(clustertest.NewContext(t), t, localcluster.Config{})
 		original.startMembers(source, original.GetMembers()...)

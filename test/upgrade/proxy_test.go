@@ -12,8 +12,10 @@ import (
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
-func TestProxyAndMembersCanBeUpgradedInEitherOrder(t *testing.T) {
-	released, current := getReleasedBuild(t), getCurrentBuild(t)
+func TestProxyAndMembersCanBeUpgradedInEitherOrder(t *testing.T) { runForEachRelease(t, testUpgradeOrders) }
+
+func testUpgradeOrders(t *testing.T, source release) {
+	released, current := source.getBuild(t), getCurrentBuild(t)
 	for name, builds := range map[string]struct{ member, proxy build }{
 		"proxy first": {released, current}, "members first": {current, released},
 	} {
@@ -67,7 +69,7 @@ func TestEarlierProxyKeepsLeaseWhileItsMemberRelaysRenewals(t *testing.T) {
 	}
 	upgraded := addProxy(getCurrentBuild(t), members[0].ClientURL)
 	proxies := []*localcluster.Proxy{
-		addProxy(getReleasedBuild(t), members[0].ClientURL), addProxy(getReleasedBuild(t), upgraded.ClientURL),
+		addProxy(oldestRelease.getBuild(t), members[0].ClientURL), addProxy(oldestRelease.getBuild(t), upgraded.ClientURL),
 	}
 	lease, err := cluster.newClient(members[1]).Grant(ctx, 600)
 	require.NoError(t, err)

@@ -14,8 +14,10 @@ import (
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
-func TestRollingReturnUnderLoad(t *testing.T) {
-	released, current, holding := getReleasedBuild(t), getCurrentBuild(t), getHoldingBuild(t)
+func TestRollingReturnUnderLoad(t *testing.T) { runForEachRelease(t, testRollingReturn) }
+
+func testRollingReturn(t *testing.T, source release) {
+	released, current, holding := source.getBuild(t), getCurrentBuild(t), getHoldingBuild(t)
 	f := startFixture(t, released)
 	members := f.GetMembers()
 	first, second, third, learner := members[0], members[1], members[2], members[3]
@@ -25,7 +27,7 @@ func TestRollingReturnUnderLoad(t *testing.T) {
 		f.restartMember(member, holding)
 	}
 	f.runExpiry(first)
-	f.requireVersion(first, clusterversion.Previous)
+	f.requireVersion(first, source.version)
 
 	t.Log("the current build creates a data directory, installs a snapshot and changes the membership")
 	require.NoError(t, second.Wipe())
@@ -35,7 +37,7 @@ func TestRollingReturnUnderLoad(t *testing.T) {
 	added, err := f.AddMember(f.ctx, true)
 	require.NoError(t, err)
 	f.waitUntilServing(added)
-	f.requireVersion(added, clusterversion.Previous)
+	f.requireVersion(added, source.version)
 	f.restartMember(added, released)
 	addedStatus, err := added.GetStatus(f.ctx)
 	require.NoError(t, err)
@@ -45,7 +47,7 @@ func TestRollingReturnUnderLoad(t *testing.T) {
 	f.ForgetMember(added)
 
 	t.Log("the released programs restore a backup")
-	f.requireReleasedRestore()
+	f.requireReleasedRestore(source)
 
 	t.Log("each proxy opens the directory of the other build")
 	for index, selected := range []build{current, released} {
@@ -56,7 +58,7 @@ func TestRollingReturnUnderLoad(t *testing.T) {
 	}
 
 	t.Log("the released build replays a log and installs a snapshot of the current one")
-	f.requireVersion(first, clusterversion.Previous)
+	f.requireVersion(first, source.version)
 	require.NoError(t, first.Kill())
 	f.restartMember(first, released)
 	f.restartMember(first, holding)
@@ -65,7 +67,7 @@ func TestRollingReturnUnderLoad(t *testing.T) {
 		f.restartMember(member, released)
 	}
 	f.runExpiry(second)
-	f.requireVersion(second, clusterversion.Previous)
+	f.requireVersion(second, source.version)
 
 	t.Log("a second upgrade is finalized")
 	for _, member := range members {
@@ -81,20 +83,20 @@ func TestRollingReturnUnderLoad(t *testing.T) {
 }
 
 // requireReleasedRestore expects the released server to open a backup, whichever revctl has restored that.
-func (f *fixture) requireReleasedRestore() {
+func (f *fixture) requireReleasedRestore(source release) {
 	expected, err := f.newClient().Get(f.ctx, "/objects/", clientv3.WithPrefix())
 	require.NoError(f.t, err)
 	backupPath := filepath.Join(f.t.TempDir(), "backup")
 	f.requireRevctl("snapshot", "save", backupPath)
 	for _, revctl := range []string{
-		clustertest.FindTool(f.t, "revctl-"+clusterversion.PreviousRelease), clustertest.BuildProgram(f.t, "revctl"),
+		clustertest.FindTool(f.t, "revctl-"+source.commit), clustertest.BuildProgram(f.t, "revctl"),
 	} {
 		restored := newMixedCluster(f.ctx, f.t, localcluster.Config{})
 		member := restored.GetMembers()[0]
 		restore := exec.CommandContext(f.ctx, revctl, "snapshot", "restore", backupPath, "--data-dir", member.DataDirectory)
 		output, err := restore.CombinedOutput()
 		require.NoError(f.t, err, "%s", output)
-		restored.startMembers(getReleasedBuild(f.t), member)
+		restored.startMembers(source.getBuild(f.t), member)
 		actual, err := restored.newClient().Get(f.ctx, "/objects/",
 			clientv3.WithPrefix(), clientv3.WithRev(expected.Header.Revision))
 		require.NoError(f.t, err)
@@ -104,7 +106,7 @@ func (f *fixture) requireReleasedRestore() {
 }
 
 func TestSecondUpgradeAcceptsMachinesThatEarlierReleaseHasReplaced(t *testing.T) {
-	released, holding := getReleasedBuild(t), getHoldingBuild(t)
+	released, holding := oldestRelease.getBuild(t), getHoldingBuild(t)
 	cluster := newMixedCluster(clustertest.NewContext(t), t, localcluster.Config{MemberCount: 3})
 	members := cluster.GetMembers()
 	cluster.startMembers(holding, members...)

@@ -28,7 +28,7 @@ type fixture struct {
 	writers, watchers sync.WaitGroup
 }
 
-func startFixture(t *testing.T, initial build) *fixture {
+func startFixture(t *testing.T, released build) *fixture {
 	ctx, cancelTimeout := context.WithTimeout(t.Context(), 3*clustertest.Timeout)
 	t.Cleanup(cancelTimeout)
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -38,7 +38,7 @@ func startFixture(t *testing.T, initial build) *fixture {
 			cancel(err)
 		}
 	}
-	f := &fixture{mixedCluster: startMixedCluster(ctx, t, initial)}
+	f := &fixture{mixedCluster: startMixedCluster(ctx, t, released)}
 	f.load.client = f.newClient().Client
 	startWatcher := func(watcher *clientv3.Client) {
 		model := newWatchModel()
@@ -54,7 +54,7 @@ func startFixture(t *testing.T, initial build) *fixture {
 		startWatcher(f.newClient(member).Client)
 	}
 	writerClients := []*clientv3.Client{f.load.client, f.load.client}
-	for _, selected := range []build{getReleasedBuild(t), getCurrentBuild(t)} {
+	for _, selected := range []build{released, getCurrentBuild(t)} {
 		proxy, err := f.PrepareProxy(localcluster.ProxyConfig{})
 		require.NoError(t, err)
 		f.startServer(&proxy.Server, selected)
@@ -151,8 +151,10 @@ func (f *fixture) stopAndVerify() {
 	f.t.Logf("verified %d revisions and %d expired leases", revision, f.models[0].expiredLeaseCount.Load())
 }
 
-func TestRollingUpgradeUnderLoad(t *testing.T) {
-	released, current := getReleasedBuild(t), getCurrentBuild(t)
+func TestRollingUpgradeUnderLoad(t *testing.T) { runForEachRelease(t, testRollingUpgrade) }
+
+func testRollingUpgrade(t *testing.T, source release) {
+	released, current := source.getBuild(t), getCurrentBuild(t)
 	f := startFixture(t, released)
 	members := f.GetMembers()
 	first, second, third, learner := members[0], members[1], members[2], members[3]
@@ -161,7 +163,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	t.Log("a current member installs a snapshot of a released one, and leads")
 	f.restartFromSnapshot(first, current, second, third, learner)
 	f.runExpiry(first)
-	f.requireVersion(first, clusterversion.Previous)
+	f.requireVersion(first, source.version)
 
 	t.Log("a released member installs a snapshot of a current one, and leads")
 	f.restartMember(second, current)
@@ -169,16 +171,16 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	f.restartFromSnapshot(third, released, first, second)
 	f.restartMember(learner, released)
 	f.runExpiry(third)
-	f.requireVersion(second, clusterversion.Previous)
+	f.requireVersion(second, source.version)
 
 	t.Log("a member that was upgraded and stopped can return with the released build")
 	f.restartMember(learner, current)
 	f.runExpiry(first)
 	require.NoError(t, learner.Stop())
 	f.restartMember(third, current)
-	f.requireVersion(first, clusterversion.Previous)
+	f.requireVersion(first, source.version)
 	f.restartMember(learner, released)
-	f.requireVersion(first, clusterversion.Previous)
+	f.requireVersion(first, source.version)
 
 	t.Log("the last upgrade raises the cluster version")
 	f.restartMember(learner, current)
