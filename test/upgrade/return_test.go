@@ -94,6 +94,9 @@ func (f *fixture) requireReleasedRestore(source release) {
 		restored := newMixedCluster(f.ctx, f.t, localcluster.Config{})
 		member := restored.GetMembers()[0]
 		restore := exec.CommandContext(f.ctx, revctl, "snapshot", "restore", backupPath, "--data-dir", member.DataDirectory)
+		if source != oldestRelease {
+			restore.Args = append(restore.Args, "--voters=1")
+		}
 		output, err := restore.CombinedOutput()
 		require.NoError(f.t, err, "%s", output)
 		restored.startMembers(source.getBuild(f.t), member)
