@@ -8,6 +8,7 @@
 // Guarantees:
 //   - A watcher receives every matching event from its start revision on, once and in order, or a compacted response.
 //   - A revision is never split between responses, except into adjacent fragments on request.
+//   - The header of a response with events, or of its fragments, covers no event that follows it.
 //   - A progress response at revision R follows every event up to R of the watchers that it covers, and no later one.
 //   - The watchers of a stream take turns, and each turn is bounded in bytes, apart from its last revision.
 //   - A current watcher does not wait for the admission or the replay of a lagging one.

@@ -111,7 +111,7 @@ func (s *Stream) finishRead(read *storageRead) error {
 		return nil
 	}
 	hub.mutex.Lock()
-	revision, oldestRevision := hub.revision, hub.oldestRevision
+	oldestRevision := hub.oldestRevision
 	hub.mutex.Unlock()
 	// The hub reads the cursor of a ready watcher, so that must be advanced first.
 	defer func() {
@@ -136,10 +136,10 @@ func (s *Stream) finishRead(read *storageRead) error {
 		return read.err
 	case read.large != nil:
 		watcher.nextRevision, watcher.isNextLarge = read.large.revision+1, false
-		s.addLargeRevision(watcher, revision, read.large)
+		s.addLargeRevision(watcher, read.large)
 	default:
 		watcher.advanceCursor(read.result, read.events.Len())
-		s.addEvents(watcher, revision, read.events)
+		s.addEvents(watcher, watcher.nextRevision-1, read.events)
 	}
 	watcher.clearPassedCompaction()
 	return nil

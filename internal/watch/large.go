@@ -73,7 +73,7 @@ func (w *watcher) measureRecentRevision(events []*recentEvent) *largeRevision {
 	return large
 }
 
-func (s *Stream) addLargeRevision(watcher *watcher, revision kv.Revision, large *largeRevision) {
+func (s *Stream) addLargeRevision(watcher *watcher, large *largeRevision) {
 	// The filters can reject every event.
 	if large.remainingBytes == 0 {
 		return
@@ -86,7 +86,7 @@ func (s *Stream) addLargeRevision(watcher *watcher, revision kv.Revision, large 
 	}
 	watcher.hasSentEvents = true
 	parts := &wire.EventParts{SizeBytes: large.remainingBytes, AllowFragment: watcher.allowFragment, ReadPart: large.readPart}
-	s.responses = append(s.responses, wire.WatchResponse{Revision: revision, WatchID: watcher.id, Parts: parts})
+	s.responses = append(s.responses, wire.WatchResponse{Revision: large.revision, WatchID: watcher.id, Parts: parts})
 }
 
 // readPart returns the next part. It fails before the message is complete unless the parts have the measured size,

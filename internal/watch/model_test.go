@@ -118,8 +118,9 @@ func (s *modelStream) checkEvents(watcher *modelWatcher, response *pb.WatchRespo
 		require.Equal(s.t, actual.IsDelete(), event.Type == mvccpb.Event_DELETE)
 		watcher.receivedCount++
 	}
-	if count := watcher.receivedCount; !response.Fragment && count < len(expected) {
-		require.Less(s.t, expected[count-1].Current.ModRevision, expected[count].Current.ModRevision, "split revision")
+	if !response.Fragment {
+		require.Len(s.t, expected, watcher.receivedCount, "the header covers an undelivered event")
+		require.LessOrEqual(s.t, kv.Revision(response.Header.Revision), s.store.engine.GetRevision())
 	}
 }
 

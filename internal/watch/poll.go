@@ -25,6 +25,8 @@ type pollQuota struct {
 	blocks    []*block
 	large     *largeRevision
 	sizeBytes int
+	// completedRevision is the highest revision up to which the watcher has every event once it has events or blocks.
+	completedRevision kv.Revision
 	// isCurrent reports that the quota includes the newest event of the feed.
 	isCurrent bool
 	// isDeferred reports that the quota leaves a few events to the block of the next interval.
@@ -44,9 +46,9 @@ func (s *Stream) Poll() (responses []wire.WatchResponse, hasMore bool, err error
 			s.signalWake()
 		}
 		quota.watcher.catchUp = catchUp{}
-		s.addEvents(quota.watcher, revision, quota.encodeEvents())
+		s.addEvents(quota.watcher, quota.completedRevision, quota.encodeEvents())
 		if quota.large != nil {
-			s.addLargeRevision(quota.watcher, revision, quota.large)
+			s.addLargeRevision(quota.watcher, quota.large)
 		}
 	}
 	clear(s.quotas)
@@ -92,6 +94,14 @@ func (s *Stream) scheduleTurns() (revision kv.Revision, hasMore bool) {
 		quota := watcher.takeQuota()
 		if quota.sizeBytes > 0 && !watcher.format.omitPuts && !watcher.format.omitDeletes {
 			watcher.resumeRevision = watcher.nextRevision
+		}
+		switch {
+		case quota.isCurrent:
+			quota.completedRevision = hub.revision
+		case quota.large != nil:
+			quota.completedRevision = quota.large.revision - 1
+		default:
+			quota.completedRevision = watcher.nextRevision - 1
 		}
 		s.quotas = append(s.quotas, quota)
 		remainingBytes -= quota.sizeBytes
@@ -152,13 +162,14 @@ func (t *pollQuota) encodeEvents() mem.BufferSlice {
 	return buffers
 }
 
-func (s *Stream) addEvents(watcher *watcher, revision kv.Revision, events mem.BufferSlice) {
+// addEvents names completedRevision in the header, from which some clients resume, or join another watcher.
+func (s *Stream) addEvents(watcher *watcher, completedRevision kv.Revision, events mem.BufferSlice) {
 	// A response without events would be taken for progress.
 	if len(events) == 0 {
 		return
 	}
 	watcher.hasSentEvents = true
-	response := wire.WatchResponse{Revision: revision, WatchID: watcher.id, Events: events}
+	response := wire.WatchResponse{Revision: completedRevision, WatchID: watcher.id, Events: events}
 	if watcher.allowFragment {
 		s.responses = append(s.responses, response.Split(s.options.FragmentBytes)...)
 	} else {

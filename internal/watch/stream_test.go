@@ -187,7 +187,7 @@ func TestLateSubscriberLeavesFewEventsToTheNextBlock(t *testing.T) {
 	early.requireResponses("id=0 revision=11 events=10")
 	store.putValues("a", 2, 1)
 	require.True(t, late.consumeWake())
-	late.requireResponses("id=0 revision=13 events=10")
+	late.requireResponses("id=0 revision=11 events=10")
 	require.True(t, late.consumeWake())
 	late.requireResponses("id=0 revision=13 events=2")
 }
