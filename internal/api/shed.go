@@ -40,7 +40,7 @@ func describeSlowness(member status.Status) []string {
 	}
 	problem := "slow (" + member.SlowCause + "): " + slowMemberProblems[member.SlowCause]
 	if member.ShedsClients {
-		problem += ", so clients with other endpoints avoid it"
+		problem += ", so proxies with other endpoints avoid it"
 	}
 	return []string{problem}
 }

@@ -61,6 +61,8 @@ type Config struct {
 	// LeaderPriority and ReadCPUTime are those fields of outlier.Config.
 	LeaderPriority int32
 	ReadCPUTime    func() time.Duration
+	// KeepsClients states that this member refuses no call while it is slow, so it holds no write for such a refusal.
+	KeepsClients bool
 	// RetainedLogBytes is the size of the log tail kept for members that fall behind.
 	RetainedLogBytes int64
 	// Memory and Admission bound the pending proposals.

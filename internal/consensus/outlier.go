@@ -31,6 +31,9 @@ func (n *Node) SetHealth(health Health) {
 // DeclineLeadership tells the other members that this one is about to stop, whatever its priority.
 func (n *Node) DeclineLeadership() { n.update(func() { n.isStopping = true }) }
 
+// shouldHoldProposals reports whether new writes wait, so that they can still be refused if this member is slow.
+func (n *Node) shouldHoldProposals() bool { return !n.config.KeepsClients && n.outliers.IsSuspect() }
+
 // RecordShedCall records that a call was refused in order to move its client. It takes no lock.
 func (n *Node) RecordShedCall() { n.hasShedCall.Store(true) }
 
@@ -56,7 +59,7 @@ func (n *Node) tickOutliers(lateness time.Duration) {
 	if wasApplyPaused && !n.outliers.PausesApply() {
 		n.applySignal.notify()
 	}
-	n.proposals.SetPaused(n.leadership == nil && n.outliers.IsSuspect())
+	n.proposals.SetPaused(n.leadership == nil && n.shouldHoldProposals())
 	if !isProbeDue {
 		return
 	}

@@ -51,7 +51,7 @@ func (n *Node) setHardState(hardState *raftpb.HardState) {
 		}
 		if n.leadership != nil {
 			n.outliers.HandleLeadershipLoss(n.now)
-			n.proposals.SetPaused(n.outliers.IsSuspect())
+			n.proposals.SetPaused(n.shouldHoldProposals())
 		}
 		n.leadership = nil
 		n.reads.AbandonRound()

@@ -55,7 +55,10 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Var((*milliseconds)(&c.HeartbeatInterval), "heartbeat-interval", "interval of the leader's heartbeats")
 	flags.Var((*milliseconds)(&c.ElectionTimeout), "election-timeout", "time without a heartbeat after which a member may start an election (default: 400, or 10 heartbeats if that is fewer than 5)")
 	flags.Int32Var(&c.LeaderPriority, "leader-priority", 0, "leadership moves to the healthy voter with the highest value")
-	flags.BoolVar(&c.ShedClients, "shed-clients", true, "move etcd clients to their other endpoints while this member is slow")
+	// It cuts the p99 beside a slow follower from 91 to 17 ms, but can delay the calls of a client without another route by
+	// 15 s. It suits clients that list all members themselves. See journal/bugs/shedding-stalls-http2-balancer.md.
+	flags.BoolVar(&c.ShedClients, "shed-clients", false,
+		"move clientv3 to its other endpoints while this member is slow; unsafe behind a load balancer")
 
 	registerCompatibilityFlags(flags)
 }

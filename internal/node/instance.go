@@ -158,6 +158,7 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 		HeartbeatInterval: n.config.HeartbeatInterval,
 		ElectionTimeout:   n.config.ElectionTimeout,
 		LeaderPriority:    n.config.LeaderPriority,
+		KeepsClients:      !n.config.ShedClients,
 		ReadCPUTime:       clock.ReadCPUTime,
 		Logger:            n.logger,
 		Registerer:        registry,

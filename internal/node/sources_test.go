@@ -114,13 +114,20 @@ func TestConfigFileKeepsFlagsThatEtcdLacks(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "etcd.yaml")
 	require.NoError(t, os.WriteFile(path, []byte("name: first\n"), 0o600))
 	config, flags, err := parseArguments("--config-file", path,
-		"--leader-priority=3", "--shed-clients=false", "--etcd-user=root", "--etcd-password-file=password")
+		"--leader-priority=3", "--shed-clients", "--etcd-user=root", "--etcd-password-file=password")
 	require.NoError(t, err)
 	_, err = config.ApplyConfigFile(flags)
 	require.NoError(t, err)
 	for name, expected := range map[string]string{
-		"leader-priority": "3", "shed-clients": "false", "etcd-user": "root", "etcd-password-file": "password",
+		"leader-priority": "3", "shed-clients": "true", "etcd-user": "root", "etcd-password-file": "password",
 	} {
 		require.Equal(t, expected, flags.Lookup(name).Value.String(), name)
 	}
+}
+
+// A held handshake stalls every call that a load balancer sends on that connection.
+func TestMemberShedsNoClientByDefault(t *testing.T) {
+	config, _, err := parseArguments()
+	require.NoError(t, err)
+	require.Nil(t, config.selectShedEpoch(nil))
 }

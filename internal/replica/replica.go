@@ -62,7 +62,8 @@ type Config struct {
 	Policy mvcc.Policy
 	// HoldsClusterVersion keeps the cluster version from rising above clusterversion.Previous until it is finalized.
 	HoldsClusterVersion bool
-	// LeaderPriority and ReadCPUTime are those fields of consensus.Config.
+	// KeepsClients, LeaderPriority and ReadCPUTime are those fields of consensus.Config.
+	KeepsClients   bool
 	LeaderPriority int32
 	ReadCPUTime    func() time.Duration
 
@@ -208,6 +209,7 @@ func (r *Replica) open() (err error) {
 		HeartbeatInterval: r.config.HeartbeatInterval,
 		ElectionTimeout:   r.config.ElectionTimeout,
 		LeaderPriority:    r.config.LeaderPriority,
+		KeepsClients:      r.config.KeepsClients,
 		ReadCPUTime:       r.config.ReadCPUTime,
 		RetainedLogBytes:  r.config.RetainedLogBytes,
 		Memory:            r.config.Memory,

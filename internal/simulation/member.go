@@ -62,6 +62,7 @@ type member struct {
 	// link describes each direction of each of the member's links.
 	link           linkCondition
 	leaderPriority int32
+	keepsClients   bool
 	// shedsClients is that field of the last verdict.
 	shedsClients bool
 	// failingOperation, if set, fails once with an I/O error.
@@ -95,7 +96,7 @@ func (c *cluster) addMember() *member {
 	id := uint64(len(c.members) + 1)
 	m := &member{cluster: c, id: id, raftID: id, address: id, disk: memfs.New(c.random.Uint64()), systemDisk: memfs.New(c.random.Uint64())}
 	if c.hasPriorities {
-		m.leaderPriority = c.random.Int32N(3)
+		m.leaderPriority, m.keepsClients = c.random.Int32N(3), m.id%2 == 0
 	}
 	m.attachDisk(m.disk)
 	c.members = append(c.members, m)
@@ -201,10 +202,10 @@ func (p *process) buildConfig(identity *bootstrap.Identity, directory string) re
 			return &observedEngine{Engine: engine, process: p}, nil
 		},
 		RetainedLogBytes: c.retainedLogBytes, LogSegmentBytes: c.logSegmentBytes,
-		LeaderPriority: m.leaderPriority,
-		Admission:      watchConfig.Admission,
-		Watch:          watchConfig,
-		Random:         rand.New(rand.NewPCG(c.random.Uint64(), 0)),
+		LeaderPriority: m.leaderPriority, KeepsClients: m.keepsClients,
+		Admission: watchConfig.Admission,
+		Watch:     watchConfig,
+		Random:    rand.New(rand.NewPCG(c.random.Uint64(), 0)),
 	}
 }
 
