@@ -51,7 +51,7 @@ func NewForwarder(config upstream.Config) *Forwarder {
 // identityKeys includes the metadata with which etcd ignores the name of a certificate.
 var identityKeys = []string{
 	rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger, rpcmeta.CallerKey, rpcmeta.LinkKey,
-	"grpcgateway-accept", "grpcgateway-authorization",
+	"grpcgateway-accept", "grpcgateway-authorization", rpctypes.MetadataClientAPIVersionKey,
 }
 
 // passCaller is passMetadata for another revstore server, which checks the permissions of the call's original client.
@@ -65,7 +65,8 @@ func passCaller(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(passMetadata(ctx), pairs...)
 }
 
-// passMetadata passes the metadata of an incoming call on, except for what identifies its caller.
+// passMetadata passes the metadata of an incoming call on, except for what identifies its caller. That includes the
+// version of clientv3, for which a server would turn a refused RangeStream into an error that ends the failover.
 func passMetadata(ctx context.Context) context.Context {
 	pairs, _ := metadata.FromIncomingContext(ctx)
 	for _, key := range identityKeys {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"net"
@@ -25,6 +26,9 @@ import (
 
 // slowResponseDuration is the time in which a fakeMember answers a read that it can serve.
 const slowResponseDuration = 3 * status.RequestTimeout
+
+// truncatedRangeEnd selects a range of which a fakeMember counts more keys than it sends.
+const truncatedRangeEnd = "truncated"
 
 // fakeMember always names a leader. While isQuorumLost is set, it confirms no barrier, and linearizable reads time out.
 type fakeMember struct {
@@ -52,8 +56,11 @@ func (m *fakeMember) Subscribe(stream deltapb.Delta_SubscribeServer) (err error)
 }
 
 func (m *fakeMember) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	if string(request.RangeEnd) == truncatedRangeEnd {
+		return &pb.RangeResponse{Header: &pb.ResponseHeader{Revision: 1}, Count: 2}, nil
+	}
 	if request.CountOnly && len(request.RangeEnd) > 0 {
-		return &pb.RangeResponse{Header: &pb.ResponseHeader{Revision: 1}}, nil // It precedes the loss of the quorum.
+		return &pb.RangeResponse{Header: &pb.ResponseHeader{Revision: 1}, Count: 1}, nil // It precedes the loss of the quorum.
 	}
 	if m.isQuorumLost.Load() && !request.Serializable {
 		time.Sleep(deadline.GetTimeout(deadline.StartCall(ctx, time.Now())))
@@ -71,6 +78,9 @@ func (m *fakeMember) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStr
 		return rpctypes.ErrGRPCTimeout
 	}
 	defer time.Sleep(slowResponseDuration)
+	if bytes.HasSuffix(request.Key, []byte{0}) {
+		return nil // The scan continues after that key.
+	}
 	return stream.Send(
 		&pb.RangeStreamResponse{RangeResponse: &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Key: request.Key}}}},
 	)

@@ -11,7 +11,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
+	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/deadline"
@@ -20,6 +22,9 @@ import (
 	"github.com/voskar-cloud/revstore/internal/upstream"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
+
+// errEndOfRange is the successful end of a stream. Unlike io.EOF, no visitor and no decoder returns it.
+var errEndOfRange = errors.New("the range has no further chunk")
 
 // Scanner reads ranges of any size through a FailoverClient.
 type Scanner struct{ *upstream.FailoverClient }
@@ -113,9 +118,30 @@ func (s Scanner) countAndScan(
 	remaining.Serializable = countRequest.Serializable
 	// The session, or that of an upstream proxy, can move to a member that has not applied the revision yet.
 	order = Order{Mark: new(HighWaterMark), KnownRevision: remaining.Revision}
-	return summary, RunInOrder(order, remaining, func(attempt *pb.RangeRequest) (int64, error) {
-		return 0, s.scanRemainingKeys(ctx, attempt, visit)
+	visitedCount := int64(0)
+	err = RunInOrder(order, remaining, func(attempt *pb.RangeRequest) (int64, error) {
+		return 0, s.scanRemainingKeys(ctx, attempt, func(versions []*mvccpb.KeyValue) error {
+			visitedCount += int64(len(versions))
+			return visit(versions)
+		})
 	})
+	if expectedCount := getKeyCount(request, summary); err == nil && visitedCount != expectedCount {
+		err = grpcstatus.Errorf(codes.Unavailable, "revstore: the range at revision %d has ended after %d keys, expected %d",
+			remaining.Revision, visitedCount, expectedCount)
+	}
+	return summary, err
+}
+
+// getKeyCount returns the number of keys in the response to request, whose other fields are summary.
+func getKeyCount(request *pb.RangeRequest, summary *pb.RangeResponse) int64 {
+	switch {
+	case request.CountOnly:
+		return 0
+	case summary.More:
+		return request.Limit
+	default:
+		return summary.Count
+	}
 }
 
 // scanRemainingKeys is RunRequest for scanRange. Keys restart the deadline: the client could not resume its stream.
@@ -165,7 +191,7 @@ func scanRange(
 		}
 		remaining.Key = kv.NewKeyRange(versions[len(versions)-1].Key).End
 	}
-	if errors.Is(err, io.EOF) {
+	if errors.Is(err, errEndOfRange) {
 		return nil
 	}
 	return err
@@ -187,6 +213,8 @@ func startReceive(stream pb.KV_RangeStreamClient) (waitForChunk func() ([]*mvccp
 				parts[index] = buffer.ReadOnlyData()
 			}
 			versions, err = wire.DecodeStreamedKeys(bytes.Join(parts, nil))
+		} else if errors.Is(err, io.EOF) {
+			err = errEndOfRange
 		}
 	}()
 	return func() ([]*mvccpb.KeyValue, error) {
