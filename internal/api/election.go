@@ -30,15 +30,19 @@ type electionServer struct {
 func (s *electionServer) Campaign(
 	ctx context.Context, request *lockpb.CampaignRequest,
 ) (*lockpb.CampaignResponse, error) {
-	ctx = gateway.NewLoopbackContext(ctx)
-	candidate, header, err := s.addContender(ctx, request.Name, request.Lease, request.Value)
-	if err == nil && !bytes.Equal(candidate.value, request.Value) {
-		_, err = s.replaceValue(ctx, candidate.LeaderKey, request.Value)
-	}
-	if err == nil {
-		_, err = s.waitUntilFirst(ctx, candidate)
-	}
-	return &lockpb.CampaignResponse{Header: header, Leader: candidate.LeaderKey}, convertLockError(err)
+	ctx, response := gateway.NewLoopbackContext(ctx), &lockpb.CampaignResponse{}
+	err := s.runWithLease(ctx, request.Lease, func(leaseID int64) error {
+		candidate, header, err := s.addContender(ctx, request.Name, leaseID, request.Value)
+		response.Header, response.Leader = header, candidate.LeaderKey
+		if err == nil && !bytes.Equal(candidate.value, request.Value) {
+			_, err = s.replaceValue(ctx, candidate.LeaderKey, request.Value)
+		}
+		if err == nil {
+			_, err = s.waitUntilFirst(ctx, candidate.LeaderKey)
+		}
+		return err
+	})
+	return response, convertLockError(err)
 }
 
 func (s *electionServer) Proclaim(
@@ -67,7 +71,8 @@ func (s *electionServer) Resign(ctx context.Context, request *lockpb.ResignReque
 	if request.Leader == nil {
 		return nil, errMissingLeaderKey
 	}
-	response, err := s.removeContender(gateway.NewLoopbackContext(ctx), request.Leader)
+	deletion := newGuardedTxn(request.Leader, newDeleteOp(request.Leader.Key))
+	response, err := s.keys.Txn(gateway.NewLoopbackContext(ctx), deletion)
 	return &lockpb.ResignResponse{Header: response.GetHeader()}, convertLockError(err)
 }
 

@@ -68,7 +68,7 @@ func (i *interceptor) interceptUnary(
 	if err == nil {
 		response, err = i.authorizeUnary(ctx, info.FullMethod, request, handler)
 	}
-	if i.isForwardable(info.FullMethod, err) {
+	if i.isForwardable(ctx, info.FullMethod, err) {
 		response, err = i.forwardRefusedUnary(deadline.StartCall(ctx, start), info.FullMethod, request, err)
 	}
 	return i.finishUnary(info.FullMethod, start, response, err)
@@ -139,7 +139,7 @@ func (i *interceptor) interceptStream(
 		done, isLocal := make(chan error, 1), !i.isServedByEtcd(stream.Context(), info.FullMethod)
 		go func() { done <- i.router.routeStream(server, stream, info.FullMethod, handler) }()
 		err = i.superviseStream(stream.Context(), info.FullMethod, isLocal, done)
-	} else if i.isForwardable(info.FullMethod, err) {
+	} else if i.isForwardable(stream.Context(), info.FullMethod, err) {
 		err = keepRefusal(err, i.forwardRefusedStream(stream, info))
 	}
 	if err != nil {

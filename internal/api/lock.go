@@ -43,13 +43,16 @@ func newLockServer(connection *grpc.ClientConn) *lockServer {
 }
 
 func (s *lockServer) Lock(ctx context.Context, request *lockpb.LockRequest) (*lockpb.LockResponse, error) {
-	ctx = gateway.NewLoopbackContext(ctx)
-	contender, _, err := s.addContender(ctx, request.Name, request.Lease, nil)
-	if err != nil {
-		return nil, convertLockError(err)
-	}
-	header, err := s.waitUntilFirst(ctx, contender)
-	return &lockpb.LockResponse{Header: header, Key: contender.Key}, convertLockError(err)
+	ctx, response := gateway.NewLoopbackContext(ctx), &lockpb.LockResponse{}
+	err := s.runWithLease(ctx, request.Lease, func(leaseID int64) error {
+		contender, _, err := s.addContender(ctx, request.Name, leaseID, nil)
+		if err == nil {
+			response.Key = contender.Key
+			response.Header, err = s.waitUntilFirst(ctx, contender.LeaderKey)
+		}
+		return err
+	})
+	return response, convertLockError(err)
 }
 
 func (s *lockServer) Unlock(ctx context.Context, request *lockpb.UnlockRequest) (*lockpb.UnlockResponse, error) {
@@ -61,21 +64,29 @@ func (s *lockServer) Unlock(ctx context.Context, request *lockpb.UnlockRequest) 
 type contender struct {
 	*lockpb.LeaderKey
 	value []byte
-	// mayHoldLock is set if an earlier call has created the key, and may have reported success.
-	mayHoldLock bool
+}
+
+// runWithLease calls acquire with leaseID or, if that is zero, with a new lease. It revokes that after a failure,
+// because the client does not know it, and a repetition of the call would wait behind its key.
+func (s *lockServer) runWithLease(ctx context.Context, leaseID int64, acquire func(leaseID int64) error) error {
+	if leaseID != 0 {
+		return acquire(leaseID)
+	}
+	granted, err := s.leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultLockTTLSeconds})
+	if err != nil {
+		return err
+	}
+	if err = acquire(granted.ID); err != nil {
+		// After a failure, the lease expires.
+		_, _ = s.leases.LeaseRevoke(context.WithoutCancel(ctx), &pb.LeaseRevokeRequest{ID: granted.ID})
+	}
+	return err
 }
 
 // addContender creates the key of leaseID with value, unless it exists.
 func (s *lockServer) addContender(
 	ctx context.Context, name []byte, leaseID int64, value []byte,
 ) (contender, *pb.ResponseHeader, error) {
-	if leaseID == 0 {
-		granted, err := s.leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultLockTTLSeconds})
-		if err != nil {
-			return contender{}, nil, err
-		}
-		leaseID = granted.ID
-	}
 	key := fmt.Appendf(nil, "%s/%x", name, leaseID)
 	added := contender{LeaderKey: &lockpb.LeaderKey{Name: name, Key: key, Lease: leaseID}, value: value}
 	request := newGuardedTxn(added.LeaderKey, newPutOp(added.LeaderKey, value))
@@ -90,15 +101,14 @@ func (s *lockServer) addContender(
 	added.Rev = response.Header.Revision
 	if !response.Succeeded {
 		existing := response.Responses[0].GetResponseRange().Kvs[0]
-		added.Rev, added.value, added.mayHoldLock = existing.CreateRevision, existing.Value, true
+		added.Rev, added.value = existing.CreateRevision, existing.Value
 	}
 	return added, response.Header, nil
 }
 
-// waitUntilFirst returns once waiter holds the lock. If it fails, it removes a key that does not hold the lock, which
-// would otherwise block later contenders for as long as its client renews the lease.
-func (s *lockServer) waitUntilFirst(ctx context.Context, waiter contender) (*pb.ResponseHeader, error) {
-	own := waiter.LeaderKey
+// waitUntilFirst returns once own holds the lock. If it fails, it removes a key that still waits, which would otherwise
+// block later contenders for as long as its client renews the lease.
+func (s *lockServer) waitUntilFirst(ctx context.Context, own *lockpb.LeaderKey) (*pb.ResponseHeader, error) {
 	newest := newContenderRange(own.Name, pb.RangeRequest_DESCEND)
 	newest.MaxCreateRevision, newest.KeysOnly = own.Rev-1, true
 	for {
@@ -111,25 +121,29 @@ func (s *lockServer) waitUntilFirst(ctx context.Context, waiter contender) (*pb.
 			if len(predecessors) == 0 {
 				return response.Header, nil
 			}
-			waiter.mayHoldLock = false
 			deletion := &pb.WatchCreateRequest{
 				Key: predecessors[0].Key, StartRevision: response.Header.Revision + 1,
 				Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT},
 			}
 			err = s.watchEvents(ctx, deletion, func(*pb.ResponseHeader, *mvccpb.Event) error { return errStopWatch })
 		}
-		if err != nil && !waiter.mayHoldLock {
-			_, _ = s.removeContender(context.WithoutCancel(ctx), own) // After a failure, the key ends with its lease.
-		}
 		if err != nil {
+			_, _ = s.keys.Txn(context.WithoutCancel(ctx), newWithdrawal(own)) // After a failure, the key ends with its lease.
 			return nil, err
 		}
 	}
 }
 
-func (s *lockServer) removeContender(ctx context.Context, own *lockpb.LeaderKey) (*pb.TxnResponse, error) {
-	deletion := &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: own.Key}}
-	return s.keys.Txn(ctx, newGuardedTxn(own, &pb.RequestOp{Request: deletion}))
+// newWithdrawal returns a transaction that deletes own.Key only if that has a predecessor. Predecessors only disappear,
+// so no call with the same lease, on any server, has then reported that the key holds the lock.
+func newWithdrawal(own *lockpb.LeaderKey) *pb.TxnRequest {
+	contenders := newContenderRange(own.Name, pb.RangeRequest_NONE)
+	isFirst := &pb.Compare{
+		Key: contenders.Key, RangeEnd: contenders.RangeEnd, Target: pb.Compare_CREATE, Result: pb.Compare_GREATER,
+		TargetUnion: &pb.Compare_CreateRevision{CreateRevision: own.Rev - 1},
+	}
+	nested := &pb.TxnRequest{Compare: []*pb.Compare{isFirst}, Failure: []*pb.RequestOp{newDeleteOp(own.Key)}}
+	return newGuardedTxn(own, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: nested}})
 }
 
 // errStopWatch makes watchEvents return nil.
@@ -160,7 +174,10 @@ func (s *lockServer) watchEvents(
 	if errors.Is(err, rpctypes.ErrGRPCStopped) || errors.Is(err, rpctypes.ErrGRPCNoLeader) {
 		return err
 	}
-	time.Sleep(watchRetryDelay)
+	select {
+	case <-ctx.Done():
+	case <-time.After(watchRetryDelay):
+	}
 	return ctx.Err()
 }
 
@@ -183,6 +200,10 @@ func newGuardedTxn(own *lockpb.LeaderKey, op *pb.RequestOp) *pb.TxnRequest {
 func newPutOp(own *lockpb.LeaderKey, value []byte) *pb.RequestOp {
 	put := &pb.PutRequest{Key: own.Key, Value: value, Lease: own.Lease}
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}}
+}
+
+func newDeleteOp(key []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key}}}
 }
 
 func newRangeOp(request *pb.RangeRequest) *pb.RequestOp {

@@ -39,8 +39,9 @@ var (
 	)
 )
 
-// isForwardable reports whether another member should answer a call that has failed on this one with err.
-func (s *service) isForwardable(method string, err error) bool {
+// isForwardable reports whether another member should answer a call that has failed on this one with err. A call
+// that needs no serving member describes or repairs this one, or consists of calls that are forwarded one by one.
+func (s *service) isForwardable(ctx context.Context, method string, err error) bool {
 	if err == nil || s.Member == nil || s.Forwarder == nil {
 		return false
 	}
@@ -48,7 +49,8 @@ func (s *service) isForwardable(method string, err error) bool {
 	if s.Backend.GetStatus().IsHashUnconfirmed && method != pb.Lease_LeaseKeepAlive_FullMethodName {
 		return false
 	}
-	return methodPolicies[method].onLag != refuseOnLag &&
+	route := methodPolicies[method].onLag
+	return route != refuseOnLag && route.needsService(ctx) &&
 		(errors.Is(err, errNotServing) || errors.Is(
 			err, status.ErrWriteNotSent,
 		) || errors.Is(err, status.ErrReadStalled))

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,10 +21,12 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/api/lockpb"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/relay"
 	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/storage/memory"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
@@ -278,4 +281,29 @@ func TestSerializableReadsDoNotGoBackAcrossForwarding(t *testing.T) {
 	forwarding.backend.isLeaderUnreachable.Store(false)
 	forwarding.setServing(true)
 	requireRevision(5)
+}
+
+func TestStartingMemberNeverAnswersStatusOfItsPeer(t *testing.T) {
+	forwarder := &failingForwarder{}
+	synctest.Test(t, func(t *testing.T) {
+		backend := newLocalBackend(t, memory.New())
+		backend.updateStatus(func(member *status.Status) { member.IsServing, member.IsStarting = false, true })
+		_, connection := serveInMemory(t, api.Config{Backend: backend, Member: backend, Forwarder: forwarder})
+		_, err := pb.NewMaintenanceClient(connection).Status(t.Context(), &pb.StatusRequest{})
+		require.Equal(t, codes.Unavailable, grpcstatus.Code(err))
+	})
+	require.NotContains(t, forwarder.methods, pb.Maintenance_Status_FullMethodName)
+}
+
+func TestLockIsNotForwardedAfterItsFirstStep(t *testing.T) {
+	forwarder := &failingForwarder{}
+	synctest.Test(t, func(t *testing.T) {
+		backend := newLocalBackend(t, memory.New())
+		_, connection := serveInMemory(t, api.Config{Backend: backend, Member: backend, Forwarder: forwarder})
+		backend.beforeCommit.Store(new(func() { backend.isDiskFull.Store(true) }))
+		_, err := lockpb.NewLockClient(connection).Lock(t.Context(), &lockpb.LockRequest{Name: []byte("m")})
+		require.Error(t, err)
+	})
+	require.Contains(t, forwarder.methods, pb.KV_Txn_FullMethodName)
+	require.NotContains(t, forwarder.methods, lockpb.Lock_Lock_FullMethodName)
 }

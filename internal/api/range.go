@@ -127,7 +127,7 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 	if errors.Is(err, status.ErrNotHeld) {
 		return s.forwardRangeStream(request, stream, nil)
 	}
-	if s.isForwardable(pb.KV_RangeStream_FullMethodName, err) {
+	if s.isForwardable(ctx, pb.KV_RangeStream_FullMethodName, err) {
 		return keepRefusal(err, s.forwardRangeStream(request, stream, nil))
 	}
 	if err != nil {

@@ -2,6 +2,8 @@ package api_test
 
 import (
 	"bufio"
+	"cmp"
+	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -11,10 +13,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/relay/reads"
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 func TestRefusedRangeStreamMakesKubernetesUseRange(t *testing.T) {
@@ -24,6 +31,40 @@ func TestRefusedRangeStreamMakesKubernetesUseRange(t *testing.T) {
 	require.NoError(t, err)
 	first := <-stream
 	require.Equal(t, codes.Unimplemented, grpcstatus.Code(first.Err()))
+}
+
+// failingForwarder fails every call. A RangeStream ends with rangeError after one chunk.
+type failingForwarder struct {
+	api.Forwarder
+	rangeError error
+	// methods lists the unary calls, which must not be concurrent.
+	methods []string
+}
+
+func (*failingForwarder) IsQueuedCallExpired(time.Time) bool { return false }
+
+func (f *failingForwarder) ForwardUnary(_ context.Context, method string, _ any, _ bool, _ int) (mem.BufferSlice, error) {
+	f.methods = append(f.methods, method)
+	return nil, status.ErrWriteNotSent
+}
+
+func (f *failingForwarder) ForwardRangeStream(_ *pb.RangeRequest, _ reads.Order, client pb.KV_RangeStreamServer) error {
+	chunk := &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Key: []byte("a")}}}
+	return cmp.Or(client.Send(&pb.RangeStreamResponse{RangeResponse: chunk}), f.rangeError)
+}
+
+// kube-apiserver would add the keys of its second list to those of the chunk.
+func TestRangeStreamNeverEndsWithUnimplementedAfterAChunk(t *testing.T) {
+	for _, cause := range []error{status.ErrWriteNotSent, grpcstatus.Error(codes.Unimplemented, "of an earlier release")} {
+		s := startTestServer(t, api.Config{Forwarder: &failingForwarder{rangeError: cause}})
+		s.setServing(false)
+		stream, err := s.client.GetStream(s.ctx, "a")
+		require.NoError(t, err)
+		first := <-stream
+		require.NoError(t, first.Err())
+		last := <-stream
+		require.Equal(t, codes.Unavailable, grpcstatus.Code(last.Err()), "after %v", cause)
+	}
 }
 
 func TestGatewayHoldsRefusalUntilRequestTimeout(t *testing.T) {

@@ -158,6 +158,7 @@ func NewServer(config Config) *Server {
 		PaceReader:         base.limiter.PauseIfDue,
 		FinishDeferredWork: func() { config.Member.FlushProposals() },
 		ReservedMethod:     pb.Lease_LeaseKeepAlive_FullMethodName,
+		WaitingMethods:     []string{lockpb.Lock_Lock_FullMethodName, lockpb.Election_Campaign_FullMethodName},
 		CanServeRedirected: base.hasJustReachedLeader,
 		ReserveRequest:     base.reserveRequest,
 		RecordRefusal:      interceptor.metrics.recordRefusal,

@@ -27,7 +27,7 @@ type client struct {
 
 	incompleteCalls, input, queued    quota
 	unaryCalls, streamCalls, watchers quota
-	httpRequests                      quota
+	httpRequests, waitingCalls        quota
 	// reservedCalls counts the calls of Config.ReservedMethod beyond streamCalls. The clients of a member share it.
 	reservedCalls *quota
 	// unreadBytes is the sum over the client's streams.
@@ -66,6 +66,7 @@ func (c *connection) newClient(forwardedID string) *client {
 		input:           quota{total: &server.inputBytes, limit: min(maxInputBytes, memory.GetBytes(membudget.Requests)), guaranteed: guaranteedInputBytes},
 		queued:          quota{total: &server.queuedBytes, limit: min(maxQueuedBytes, memory.GetBytes(membudget.UnreadMessages)), guaranteed: guaranteedQueuedBytes},
 		unaryCalls:      quota{total: &server.unaryCallCount, limit: memory.GetMaxCallCount(), guaranteed: guaranteedHandlerCount},
+		waitingCalls:    quota{total: &server.waitingCallCount, limit: min(memory.GetMaxCallCount(), maxCallCount/2), guaranteed: guaranteedHandlerCount},
 		streamCalls:     quota{total: &server.streamCount, limit: memory.GetMaxCallCount(), guaranteed: guaranteedHandlerCount},
 		httpRequests:    quota{total: &server.httpRequestCount, limit: 2 * memory.GetMaxCallCount(), guaranteed: guaranteedHTTPRequestCount},
 		watchers:        quota{total: &server.watcherBytes, limit: memory.GetMaxWatcherBytes(), guaranteed: guaranteedWatcherBytes},

@@ -104,6 +104,7 @@ func newTestServer(t *testing.T) *testServer {
 		require.Zero(t, s.queuedBytes.Load())
 		require.Zero(t, s.unreadBytes.Load())
 		require.Zero(t, s.unaryCallCount.Load())
+		require.Zero(t, s.waitingCallCount.Load())
 		require.Zero(t, s.streamCount.Load())
 		require.Zero(t, s.httpRequestCount.Load())
 		require.Zero(t, s.incompleteCallCount.Load())

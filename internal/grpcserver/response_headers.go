@@ -27,6 +27,13 @@ func (s *Stream) SetHeader(pairs metadata.MD) error {
 	return nil
 }
 
+// HasSentHeaders reports whether the response headers, which precede the first message, are queued for the client.
+func (s *Stream) HasSentHeaders() bool {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	return s.hasSentHeaders
+}
+
 // SendHeader implements grpc.ServerStream.
 func (s *Stream) SendHeader(pairs metadata.MD) error {
 	err := s.SetHeader(pairs)

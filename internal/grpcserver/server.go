@@ -52,6 +52,9 @@ type Config struct {
 	ReserveRequest func(stream *Stream, sizeBytes int) (release func(), err error)
 	// ReservedMethod names a streaming method whose calls no other call can exclude from a connection.
 	ReservedMethod string
+	// WaitingMethods names the unary methods that wait for other calls. They have their own quota, so that they cannot
+	// exclude those calls.
+	WaitingMethods []string
 	// CanServeRedirected is polled while a client of Stream.RedirectClient waits for its new connection.
 	CanServeRedirected func() bool
 	// RecordRefusal reports a call that ends with err before it reaches an interceptor. It must not block.
@@ -74,6 +77,7 @@ type method struct {
 	handleInline InlineHandler
 	handleStream grpc.StreamHandler
 	isShed       bool
+	isWaiting    bool
 }
 
 // Server implements grpc.ServiceRegistrar. All handlers must be set before the first call of Serve.
@@ -94,6 +98,7 @@ type Server struct {
 	incompleteCallCount, inputBytes, queuedBytes atomic.Int64
 	unaryCallCount, streamCount, unreadBytes     atomic.Int64
 	watcherBytes, httpRequestCount               atomic.Int64
+	waitingCallCount                             atomic.Int64
 	isSweepScheduled                             atomic.Bool
 	readers                                      sync.WaitGroup
 
@@ -120,6 +125,7 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 	addMethod := func(name string, added *method) {
 		added.service, added.info.FullMethod = service, "/"+description.ServiceName+"/"+name
 		added.isShed = slices.Contains(s.config.Shed.Methods, added.info.FullMethod)
+		added.isWaiting = slices.Contains(s.config.WaitingMethods, added.info.FullMethod)
 		s.methods[added.info.FullMethod] = added
 	}
 	for _, unary := range description.Methods {

@@ -166,7 +166,11 @@ func (s *Stream) startUnaryHandler(request incomingMessage, isBorrowed bool) {
 	if s.method.handleInline != nil && !request.isCompressed && s.releaseRequest == nil && s.tryInlineHandler(request.data) {
 		return
 	}
-	if !s.tryCountHandler(&s.client.unaryCalls) {
+	handlers := &s.client.unaryCalls
+	if s.method.isWaiting {
+		handlers = &s.client.waitingCalls
+	}
+	if !s.tryCountHandler(handlers) {
 		s.connection.unaryHandlerCount--
 		s.failCall(s.connection.server.config.OverloadError)
 		s.hasHandler = false
