@@ -7,18 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"slices"
-	"time"
 
 	"github.com/voskar-cloud/revstore/internal/encryption"
 	"github.com/voskar-cloud/revstore/internal/objectstore"
 )
 
 const (
-	// A request times out after requestTimeout plus the time of its content at minBytesPerSecond.
-	requestTimeout    = 15 * time.Second
-	minBytesPerSecond = 64 << 10
 	// These are the numbers of concurrent reads.
 	manifestConcurrency = 64
 	fileConcurrency     = 16
@@ -36,10 +33,6 @@ type Archive struct {
 	ReportProgress func(activity string, doneCount, totalCount int)
 }
 
-func limitRequest(ctx context.Context, sizeBytes int64) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, requestTimeout+time.Duration(sizeBytes/minBytesPerSecond)*time.Second)
-}
-
 func (a Archive) wrapError(key string, err error) error {
 	if err == nil {
 		return nil
@@ -48,8 +41,6 @@ func (a Archive) wrapError(key string, err error) error {
 }
 
 func (a Archive) readManifest(ctx context.Context, sequence int64) (*Manifest, error) {
-	ctx, cancel := limitRequest(ctx, 0)
-	defer cancel()
 	content, err := a.Store.ReadObject(ctx, formatManifestKey(sequence))
 	if err != nil {
 		return nil, fmt.Errorf("point %d: %w", sequence, err)
@@ -61,19 +52,44 @@ func (a Archive) readManifest(ctx context.Context, sequence int64) (*Manifest, e
 	return manifest, nil
 }
 
-// readNewest fails with ErrEmpty if there is no manifest.
+// readNewest fails with ErrEmpty if there is no manifest. It confirms by a read that the list omits no newer one.
 func (a Archive) readNewest(ctx context.Context) (*Manifest, error) {
-	listCtx, cancel := limitRequest(ctx, 0)
-	defer cancel()
-	for key, err := range a.Store.ListKeys(listCtx, manifestDirectory, "") {
-		if err != nil {
+	sequence, err := a.findNewestSequence(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// Some policies deny the read of an absent key.
+	switch _, err := a.Store.ReadObject(ctx, formatManifestKey(sequence+1)); {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, fs.ErrPermission):
+	case err != nil:
+		return nil, fmt.Errorf("point %d: %w", sequence+1, err)
+	default:
+		// An archiver can have written it after the list.
+		existingSequence := sequence + 1
+		if sequence, err = a.findNewestSequence(ctx); err != nil {
 			return nil, err
-		}
-		if sequence, isValid := parseManifestKey(key); isValid {
-			return a.readManifest(ctx, sequence)
+		} else if sequence < existingSequence {
+			return nil, fmt.Errorf("%s has point %d, but lists %d as the newest: %w",
+				a.Store, existingSequence, sequence, objectstore.ErrUnsafeServer)
 		}
 	}
-	return nil, fmt.Errorf("%s: %w", a.Store, ErrEmpty)
+	if sequence == 0 {
+		return nil, fmt.Errorf("%s: %w", a.Store, ErrEmpty)
+	}
+	return a.readManifest(ctx, sequence)
+}
+
+// findNewestSequence returns zero if no manifest is listed.
+func (a Archive) findNewestSequence(ctx context.Context) (int64, error) {
+	for key, err := range a.Store.ListKeys(ctx, manifestDirectory, "") {
+		if err != nil {
+			return 0, err
+		}
+		if sequence, isValid := parseManifestKey(key); isValid {
+			return sequence, nil
+		}
+	}
+	return 0, nil
 }
 
 // readBase returns the manifest with sequence, which must have a base.
@@ -130,9 +146,6 @@ func (a Archive) readStored(ctx context.Context, file File) ([]byte, error) {
 	if _, isValid := parseDataKey(file.Key); !isValid {
 		return nil, fmt.Errorf("%s lists the invalid key %q", a.Store, file.Key)
 	}
-	// The concurrent reads share the link.
-	ctx, cancel := limitRequest(ctx, file.SizeBytes*fileConcurrency)
-	defer cancel()
 	stored, err := a.Store.ReadObject(ctx, file.Key)
 	if err == nil && computeChecksum(stored) != file.Checksum {
 		return nil, a.wrapError(file.Key, fmt.Errorf("%w: SHA-256 mismatch", ErrDamaged))
@@ -140,7 +153,15 @@ func (a Archive) readStored(ctx context.Context, file File) ([]byte, error) {
 	return stored, err
 }
 
-// readContent is readStored with decryption.
+// readPart is readContent for a part of base, which can start with any stored value, and so also with an age file.
+func (a Archive) readPart(ctx context.Context, base *Base, part File) ([]byte, error) {
+	if !base.IsEncrypted() {
+		return a.readStored(ctx, part)
+	}
+	return a.readContent(ctx, part)
+}
+
+// readContent is readStored with decryption, for a file that is an age file or else starts with a Zstandard frame.
 func (a Archive) readContent(ctx context.Context, file File) ([]byte, error) {
 	stored, err := a.readStored(ctx, file)
 	if err != nil {

@@ -78,6 +78,8 @@ type Config struct {
 	Logger            *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
+	// StoreRetries may be nil. It has the failures after which Store repeats a request.
+	StoreRetries <-chan error
 }
 
 type archiver struct {
@@ -96,7 +98,9 @@ type archiver struct {
 	// before its last point. Only a base after that point fulfills the request, because a killed archiver can have left
 	// purged versions under the point's sequence.
 	purgeCount, passedPurgeCount int64
-	indexer                      *indexer
+	// unaudited are the points that this process has written since its last call of auditPoints.
+	unaudited []*Manifest
+	indexer   *indexer
 	// deletionLimits holds the newest sequence below which everything can be deleted.
 	deletionLimits chan int64
 
@@ -127,9 +131,10 @@ func Run(ctx context.Context, config Config) error {
 	context.AfterFunc(runCtx, func() { time.AfterFunc(shutdownTimeout, stopIndexer) })
 	a.indexer = &indexer{archiver: a, ctx: indexerCtx}
 	a.indexer.builders.SetLimit(tableConcurrency)
-	var deleter sync.WaitGroup
-	deleter.Go(func() { a.runDeletions(runCtx) })
-	err := a.checkConditionalWrites(runCtx)
+	var background sync.WaitGroup
+	background.Go(func() { a.runDeletions(runCtx) })
+	background.Go(func() { a.recordStoreRetries(runCtx) })
+	err := a.prepareStore(runCtx)
 	if err == nil {
 		err = a.loadStatus(runCtx)
 	}
@@ -137,7 +142,7 @@ func Run(ctx context.Context, config Config) error {
 		err = a.archivePoints(runCtx)
 	}
 	cancel()
-	deleter.Wait()
+	background.Wait()
 	a.indexer.flushSpan()
 	a.discardUpload(ctx)
 	if ctx.Err() != nil {
@@ -146,22 +151,15 @@ func Run(ctx context.Context, config Config) error {
 	return err
 }
 
-// checkConditionalWrites fails for a store that would let two archivers replace each other's manifests.
-func (a *archiver) checkConditionalWrites(ctx context.Context) error {
-	ctx, cancel := limitRequest(ctx, 0)
-	defer cancel()
-	for range 2 {
-		err := a.Store.CreateObject(ctx, markerKey, []byte(markerContent))
-		if errors.Is(err, fs.ErrExist) {
-			return nil
-		} else if err != nil {
-			return err
-		}
+// prepareStore fails for a store on which points could be lost, or two archivers could replace each other's manifests.
+func (a *archiver) prepareStore(ctx context.Context) error {
+	if err := objectstore.CheckWrites(ctx, a.Store); err != nil {
+		return err
 	}
-	return fmt.Errorf(
-		"%s ignores If-None-Match, without which an archive is not safe; upgrade it, or use a directory",
-		a.Store,
-	)
+	if err := a.Store.CreateObject(ctx, markerKey, []byte(markerContent)); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
 }
 
 // loadStatus adopts what other archivers have written.
@@ -185,7 +183,7 @@ func (a *archiver) loadStatus(ctx context.Context) error {
 		a.discardUpload(ctx)
 		a.status.Bases = bases
 	}
-	a.hasGap, a.lastHash = false, 0
+	a.hasGap, a.lastHash, a.unaudited = false, 0, nil
 	a.setNewest(newest)
 	return nil
 }
@@ -218,6 +216,17 @@ func (a *archiver) recordFailure(ctx context.Context, message string, err error)
 	}
 }
 
+func (a *archiver) recordStoreRetries(ctx context.Context) {
+	for {
+		select {
+		case err := <-a.StoreRetries:
+			a.recordFailure(ctx, "repeating a request", err)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 func sleep(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-time.After(duration):
@@ -239,6 +248,11 @@ func (a *archiver) archivePoints(ctx context.Context) error {
 			return err
 		case status.Code(err) == codes.Unimplemented:
 			return errors.New("a server does not support archiving; it is etcd, or an earlier release of revstore")
+		case errors.Is(err, errObjectLost):
+			a.failureCount.Inc()
+			a.Logger.Error("starting a new base, because points cannot be restored", "cause", err)
+			a.discardUpload(ctx)
+			a.hasGap = true
 		case errors.Is(err, errGap):
 			a.Logger.Warn("starting a new base, after a gap", "cause", err)
 			a.discardUpload(ctx)
@@ -265,8 +279,10 @@ func (a *archiver) checkNewest(ctx context.Context) error {
 	}
 	if errors.Is(err, ErrEmpty) || errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", errBaseDeleted, err)
+	} else if err != nil {
+		return err
 	}
-	return err
+	return a.auditPoints(ctx)
 }
 
 // waitForTakeover returns once the other archiver has stopped writing points.
@@ -295,7 +311,12 @@ func (a *archiver) getPoint(ctx context.Context) (*archivepb.Point, error) {
 		return point, err
 	case point.ClusterId == newest.ClusterID:
 		archived, current := newest.CommitUnixNanos, point.PreviousCommitUnixNanos
-		if !a.hasGap && archived != 0 && current != 0 && archived != current {
+		switch {
+		case a.hasGap || archived == 0 || archived == current:
+		case current == 0:
+			// The events after it can still be readable, but nothing shows that they follow the archived ones.
+			return nil, fmt.Errorf("%w: revision %d is not in its history window", errGap, newest.Revision)
+		default:
 			return nil, fmt.Errorf("%w: the cluster was rolled back, and has another revision %d", errGap, newest.Revision)
 		}
 	case newest.ClusterID != a.ReplacedClusterID:
@@ -358,6 +379,7 @@ func (a *archiver) archivePoint(ctx context.Context) error {
 	}
 	a.hasGap, a.lastHash, a.passedPurgeCount = false, point.Hash, a.purgeCount
 	a.setNewest(manifest)
+	a.unaudited = append(a.unaudited, manifest)
 	return nil
 }
 
@@ -406,17 +428,19 @@ func (a *archiver) commitManifest(ctx context.Context, manifest *Manifest) error
 	manifest.Checksum = checksum
 	key := formatManifestKey(manifest.Sequence)
 	createOrCompare := func() error {
-		ctx, cancel := limitRequest(ctx, int64(len(content)))
-		defer cancel()
 		err := a.Store.CreateObject(ctx, key, content)
 		if !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 		stored, err := a.Store.ReadObject(ctx, key)
-		if err == nil && !bytes.Equal(stored, content) {
-			return errConflict
+		if err != nil || bytes.Equal(stored, content) {
+			return err
 		}
-		return err
+		// A conflict deletes the files of manifest, so a damaged response must not pass for one.
+		if _, _, err := decodeChecksummed(stored); err != nil {
+			return a.reader.wrapError(key, err)
+		}
+		return errConflict
 	}
 	for {
 		err := createOrCompare()

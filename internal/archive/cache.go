@@ -36,8 +36,8 @@ func (c *cache) addEntry(key any, entry *cacheEntry) {
 	c.recent[key], c.recentBytes = entry, c.recentBytes+entry.sizeBytes
 }
 
-// loadCached shares one call of load among concurrent callers, so that call outlives ctx and needs its own timeout. An
-// error is not kept.
+// loadCached shares one call of load among concurrent callers, so that call outlives ctx. An error
+// is not kept.
 func loadCached[T any](
 	ctx context.Context, c *cache, key any, load func(context.Context) (value T, sizeBytes int, err error),
 ) (value T, _ error) {

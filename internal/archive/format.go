@@ -85,6 +85,9 @@ type Base struct {
 	PurgeCount int64 `json:"purge_count,omitempty"`
 }
 
+// IsEncrypted also applies to the changes up to the next base.
+func (b *Base) IsEncrypted() bool { return len(b.Recipients) > 0 }
+
 func (b *Base) listFiles() []File { return slices.Concat(b.Parts, listTableFiles(b.Keys)) }
 
 // File describes an object as it is stored.

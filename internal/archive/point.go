@@ -119,7 +119,7 @@ func (p *Point) String() string { return fmt.Sprintf("of point %d", p.BaseSequen
 func (p *Point) OpenBackup(ctx context.Context) (io.ReadCloser, error) {
 	reader, writer := io.Pipe()
 	readPart := func(ctx context.Context, index int) ([]byte, error) {
-		return p.archive.readContent(ctx, p.base.Parts[index])
+		return p.archive.readPart(ctx, p.base, p.base.Parts[index])
 	}
 	go func() {
 		doneCount := 0

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io/fs"
 	"time"
+
+	"github.com/voskar-cloud/revstore/internal/objectstore"
 )
 
 // purgePollInterval separates the checks of WaitForPurge.
@@ -12,8 +14,6 @@ const purgePollInterval = 200 * time.Millisecond
 
 // countPurges returns the number of the last purge request, or zero.
 func (a Archive) countPurges(ctx context.Context) (count int64, _ error) {
-	ctx, cancel := limitRequest(ctx, 0)
-	defer cancel()
 	for key, err := range a.Store.ListKeys(ctx, purgeDirectory, "") {
 		if err != nil {
 			return 0, err
@@ -28,14 +28,12 @@ func (a Archive) countPurges(ctx context.Context) (count int64, _ error) {
 // RequestPurge asks the archiver for a new base, and to delete everything before it. The members must already have
 // erased the purged versions, because a base copies the files of one.
 func (a Archive) RequestPurge(ctx context.Context) (purgeNumber int64, _ error) {
-	for {
-		count, err := a.countPurges(ctx)
-		if err != nil {
-			return 0, err
-		}
-		requestCtx, cancel := limitRequest(ctx, 0)
-		err = a.Store.CreateObject(requestCtx, formatNumberedKey(purgeDirectory, count+1), []byte(purgeContent))
-		cancel()
+	count, err := a.countPurges(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for ; ; count++ {
+		err = a.Store.CreateObject(ctx, formatNumberedKey(purgeDirectory, count+1), []byte(purgeContent))
 		if !errors.Is(err, fs.ErrExist) {
 			return count + 1, err
 		}
@@ -47,13 +45,11 @@ func (a Archive) WaitForPurge(ctx context.Context, purgeNumber int64) error {
 	for {
 		status, err := a.GetStatus(ctx)
 		if err == nil && status.Bases[0].Base.PurgeCount >= purgeNumber {
-			listCtx, cancel := limitRequest(ctx, 0)
 			var keys []string
-			keys, err = listExpiredKeys(a.Store.ListKeys(listCtx, dataDirectory, ""),
+			keys, err = listExpiredKeys(a.Store.ListKeys(ctx, dataDirectory, ""),
 				status.Bases[0].Base.FirstSequence, parseDataKey)
-			cancel()
 			if err == nil && len(keys) == 0 {
-				return nil
+				return a.deletePartialFiles(ctx)
 			}
 		}
 		// The purge can delete a manifest while the status is read.
@@ -64,6 +60,19 @@ func (a Archive) WaitForPurge(ctx context.Context, purgeNumber int64) error {
 			return err
 		}
 	}
+}
+
+// deletePartialFiles deletes what killed archivers were writing. A running one repeats its upload.
+func (a Archive) deletePartialFiles(ctx context.Context) error {
+	for key, err := range a.Store.ListKeys(ctx, dataDirectory, "") {
+		if err == nil && objectstore.IsPartialKey(key) {
+			err = a.Store.DeleteObject(ctx, key)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkPurges makes a base due if a purge was requested since the last one began.

@@ -14,6 +14,8 @@ const (
 	deletionBatchCount = 1000
 	// Expired files stay for once to twice maxDeletionDelay, or the retention if that is shorter.
 	maxDeletionDelay = 6 * time.Hour
+	// cleanupTimeout bounds deleteFiles.
+	cleanupTimeout = 15 * time.Second
 )
 
 // advanceDeletion returns the Deletion of the point at now, which follows one with previous.
@@ -68,9 +70,7 @@ func (a *archiver) deleteBelow(
 	ctx context.Context, limit int64, directory, afterKey string, parseKey func(string) (int64, bool),
 ) error {
 	for {
-		listCtx, cancel := limitRequest(ctx, 0)
-		keys, err := listExpiredKeys(a.Store.ListKeys(listCtx, directory, afterKey), limit, parseKey)
-		cancel()
+		keys, err := listExpiredKeys(a.Store.ListKeys(ctx, directory, afterKey), limit, parseKey)
 		if err != nil || len(keys) == 0 {
 			return err
 		}
@@ -103,8 +103,6 @@ func (a *archiver) deleteObjects(ctx context.Context, keys []string) error {
 	group.SetLimit(fileConcurrency)
 	for _, key := range keys {
 		group.Go(func() error {
-			ctx, cancel := limitRequest(ctx, 0)
-			defer cancel()
 			return a.Store.DeleteObject(ctx, key)
 		})
 	}
@@ -119,7 +117,7 @@ func (a *archiver) deleteFiles(ctx context.Context, files []File) {
 			keys = append(keys, file.Key)
 		}
 	}
-	ctx, cancel := limitRequest(context.WithoutCancel(ctx), 0)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
 	_ = a.deleteObjects(ctx, keys)
 }

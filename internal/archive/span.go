@@ -40,9 +40,6 @@ func parseIndexKey(key string) (firstSequence int64, isValid bool) {
 
 // listSpans returns the indexed spans within the points from firstSequence to lastSequence, in order.
 func (a Archive) listSpans(ctx context.Context, firstSequence, lastSequence int64) (spans []span, _ error) {
-	// A server returns 1,000 keys for each request.
-	ctx, cancel := limitRequest(ctx, (lastSequence-firstSequence)*4)
-	defer cancel()
 	for key, err := range a.Store.ListKeys(ctx, indexDirectory, formatNumberedKey(indexDirectory, firstSequence)) {
 		if err != nil {
 			return nil, err
@@ -62,8 +59,6 @@ func (a Archive) readIndex(ctx context.Context, indexed span) ([]Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := limitRequest(ctx, 0)
-	defer cancel()
 	content, err := a.Store.ReadObject(ctx, key)
 	if err != nil {
 		return nil, err

@@ -54,9 +54,9 @@ func (a Archive) VerifyFiles(ctx context.Context, status Status) (Verification, 
 			v.errs = append(v.errs, err)
 			break
 		}
-		v.addFiles(manifest.Changes)
+		v.addFiles(manifest.Changes, len(v.Identities) > 0)
 		if manifest.Base != nil {
-			v.addFiles(manifest.Base.Parts)
+			v.addFiles(manifest.Base.Parts, len(v.Identities) > 0 && manifest.Base.IsEncrypted())
 			v.addTables(manifest.Base.Keys)
 		}
 		if len(spans) > 0 && spans[0].lastSequence == manifest.Sequence {
@@ -83,9 +83,9 @@ func (v *verifier) addCheck(file File, check func(context.Context) error) {
 	v.FileCount, v.SizeBytes, v.pending = v.FileCount+1, v.SizeBytes+file.SizeBytes, append(v.pending, check)
 }
 
-func (v *verifier) addFiles(files []File) {
+func (v *verifier) addFiles(files []File, decrypts bool) {
 	readFile := v.readStored
-	if len(v.Identities) > 0 {
+	if decrypts {
 		readFile = v.readContent
 	}
 	for _, file := range files {

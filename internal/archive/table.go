@@ -135,8 +135,6 @@ func (a Archive) readSection(ctx context.Context, part section) ([]byte, error) 
 	if _, isValid := parseDataKey(part.key); !isValid || part.sizeBytes <= 0 || part.sizeBytes > maxSectionBytes {
 		return nil, fmt.Errorf("%s lists the invalid key %q or size %d", a.Store, part.key, part.sizeBytes)
 	}
-	ctx, cancel := limitRequest(ctx, part.sizeBytes*fileConcurrency)
-	defer cancel()
 	content, err := a.Store.ReadRange(ctx, part.key, part.offset, part.sizeBytes)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -25,6 +26,10 @@ const (
 	// partBytes and changeFileBytes bound the content of a file, and so the memory of archivers and restores.
 	partBytes       = 16 << 20
 	changeFileBytes = 4 << 20
+	// The parts of a base start at minPartBytes, and follow the link's speed so that each takes about partDuration. The
+	// backup is not read while all uploads are running, and a member aborts it after a long pause.
+	minPartBytes = 512 << 10
+	partDuration = 2 * time.Second
 	// smallPointFileCount is the number of files of a point that are compressed thoroughly.
 	smallPointFileCount = 2
 	// A base follows after maxBaseInterval, or once the changes have changesPerBase times its size and minChangeBytes.
@@ -78,9 +83,7 @@ func (a *archiver) uploadStored(ctx context.Context, sequence int64, stored []by
 // createObject is for a key that only an earlier attempt can have used.
 func (a *archiver) createObject(ctx context.Context, key string, content []byte) (err error) {
 	for range maxUploadAttemptCount {
-		requestCtx, cancel := limitRequest(ctx, int64(len(content))*partConcurrency)
-		err = a.Store.CreateObject(requestCtx, key, content)
-		cancel()
+		err = a.Store.CreateObject(ctx, key, content)
 		if err == nil || errors.Is(err, fs.ErrExist) {
 			a.uploadedBytes.Add(float64(len(content)))
 			return nil
@@ -250,9 +253,16 @@ func (a *archiver) discardUpload(ctx context.Context) {
 // uploadBackup sets upload.base.Parts also after an error.
 func (a *archiver) uploadBackup(ctx context.Context, upload *baseUpload) error {
 	uploads, ctx := newFileUploads(ctx)
-	writer := &partWriter{uploadPart: func(content []byte) {
-		uploads.startUpload(func() (File, error) { return a.uploadFile(ctx, upload.base.FirstSequence, content) })
-	}}
+	writer := &partWriter{}
+	writer.targetBytes.Store(minPartBytes)
+	writer.uploadPart = func(content []byte) {
+		uploads.startUpload(func() (File, error) {
+			startTime := time.Now()
+			file, err := a.uploadFile(ctx, upload.base.FirstSequence, content)
+			writer.targetBytes.Store(choosePartBytes(len(content), time.Since(startTime)))
+			return file, err
+		})
+	}
 	content, abortTransfer := a.StartBackup(ctx)
 	description, err := backup.VerifyStream(io.TeeReader(content, writer))
 	abortTransfer()
@@ -268,16 +278,23 @@ func (a *archiver) uploadBackup(ctx context.Context, upload *baseUpload) error {
 	return err
 }
 
-// partWriter passes on its input in parts of at least partBytes.
+// choosePartBytes returns the size of the part after one of sizeBytes whose upload took duration.
+func choosePartBytes(sizeBytes int, duration time.Duration) int64 {
+	factor := min(partDuration.Seconds()/duration.Seconds(), 4)
+	return min(max(int64(factor*float64(sizeBytes)), minPartBytes), partBytes)
+}
+
+// partWriter passes on its input in parts of at least targetBytes.
 type partWriter struct {
-	uploadPart func(content []byte)
-	content    []byte
+	uploadPart  func(content []byte)
+	targetBytes atomic.Int64
+	content     []byte
 }
 
 func (w *partWriter) Write(data []byte) (int, error) {
-	if w.content = append(w.content, data...); len(w.content) >= partBytes {
+	if w.content = append(w.content, data...); int64(len(w.content)) >= w.targetBytes.Load() {
 		w.flushPart()
-		w.content = make([]byte, 0, partBytes+len(data))
+		w.content = make([]byte, 0, int(w.targetBytes.Load())+len(data))
 	}
 	return len(data), nil
 }

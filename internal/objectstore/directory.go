@@ -38,6 +38,13 @@ func (d Directory) CreateObject(_ context.Context, key string, content []byte) e
 	return file.Link(path)
 }
 
+// IsPartialKey reports whether key names the file of an unfinished CreateObject, on a file system such as NFS. Deleting
+// it makes that call fail.
+func IsPartialKey(key string) bool {
+	isPartial, _ := filepath.Match("revctl-*.part", filepath.Base(key)) // The pattern is valid.
+	return isPartial
+}
+
 // ReadObject implements Store.
 func (d Directory) ReadObject(_ context.Context, key string) ([]byte, error) {
 	return os.ReadFile(d.getPath(key))

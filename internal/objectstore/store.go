@@ -1,4 +1,3 @@
-// Package objectstore stores immutable objects in a directory or an S3 bucket.
 package objectstore
 
 import (
@@ -13,7 +12,7 @@ import (
 type Store interface {
 	// String returns the location, without credentials.
 	fmt.Stringer
-	// CreateObject durably and atomically creates an object. Its error matches fs.ErrExist if the key has one, which
+	// CreateObject durably and atomically creates an object, which must not be empty. Its error matches fs.ErrExist if the key has one, which
 	// can be from an earlier attempt of this call. After any other error, the object may exist.
 	CreateObject(ctx context.Context, key string, content []byte) error
 	// ReadObject fails with fs.ErrNotExist if the key has no object.
@@ -27,8 +26,8 @@ type Store interface {
 }
 
 // Open returns the store at location, which is a directory, file://DIRECTORY or s3://BUCKET/PREFIX. It does not access
-// it.
-func Open(location string) (Store, error) {
+// it. reportRetry, unless it is nil, gets each failure after which a request is repeated, from any goroutine.
+func Open(location string, reportRetry func(error)) (Store, error) {
 	scheme, rest, hasScheme := strings.Cut(strings.TrimSpace(location), "://")
 	switch scheme = strings.ToLower(scheme); {
 	case !hasScheme && (scheme == "" || strings.HasPrefix(scheme, "s3:")), hasScheme && rest == "":
@@ -38,7 +37,7 @@ func Open(location string) (Store, error) {
 	case scheme == "file":
 		return Directory(rest), nil
 	case scheme == "s3":
-		return openBucket(rest)
+		return openBucket(rest, defaultTimeouts, reportRetry)
 	default:
 		return nil, fmt.Errorf("the location has the scheme %q, expected a directory or s3://BUCKET/PREFIX; "+
 			"AWS_ENDPOINT_URL selects another server than Amazon's", scheme)

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/time/rate"
 
 	"github.com/voskar-cloud/revstore/api/archivepb"
 	"github.com/voskar-cloud/revstore/internal/archive"
@@ -31,6 +32,8 @@ const (
 	locationHelp = "URL is a directory or s3://BUCKET/PREFIX. For S3, set AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY\n" +
 		"and, unless it is Amazon's, AWS_ENDPOINT_URL."
 	minArchiveInterval = 10 * time.Millisecond
+	// maxPendingRetryCount exceeds the archiver's concurrent requests.
+	maxPendingRetryCount = 256
 	// archiverMemoryBytes exceeds the archiver's buffers. It keeps their garbage from doubling its memory.
 	archiverMemoryBytes = 384 << 20
 )
@@ -144,7 +147,14 @@ func (a *app) newArchiverConfig(options archiveRunFlags) (config archive.Config,
 			)
 		}
 	}
-	config.Store, err = objectstore.Open(options.location)
+	retries := make(chan error, maxPendingRetryCount)
+	config.StoreRetries = retries
+	config.Store, err = objectstore.Open(options.location, func(err error) {
+		select {
+		case retries <- err:
+		default:
+		}
+	})
 	return config, err
 }
 
@@ -185,7 +195,10 @@ func (a *app) runArchiver(ctx context.Context, config archive.Config, metricsAdd
 }
 
 func (a *app) openArchive(location string) (archive.Archive, error) {
-	store, err := objectstore.Open(location)
+	retryNotes := rate.Sometimes{Interval: transferProgressInterval}
+	store, err := objectstore.Open(location, func(err error) {
+		retryNotes.Do(func() { a.printNote("Repeating a request: %v", err) })
+	})
 	progress := newProgressLimiter()
 	return archive.Archive{
 		Store:      store,
@@ -314,7 +327,7 @@ func (a *app) verifyArchive(ctx context.Context, location string) error {
 	if err == nil {
 		err = seed.ReadBackup(ctx, point, os.TempDir(), func(seed.Content) error { return nil })
 	}
-	if errors.Is(err, encryption.ErrNoIdentity) {
+	if errors.Is(err, encryption.ErrNoIdentity) && status.Bases[len(status.Bases)-1].Base.IsEncrypted() {
 		return a.printResult(record, text+" With --identity, this also rehearses a restore.\n")
 	} else if err != nil {
 		return err

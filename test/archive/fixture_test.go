@@ -54,7 +54,7 @@ func newFixture(t *testing.T, config localcluster.Config, location string) *fixt
 	f.useCluster(clustertest.StartCluster(t, config))
 	f.identityPath, f.recipient = generateKey(t)
 	var err error
-	f.Store, err = objectstore.Open(location)
+	f.Store, err = objectstore.Open(location, nil)
 	require.NoError(t, err)
 	f.Identities, err = encryption.LoadIdentities(f.identityPath)
 	require.NoError(t, err)

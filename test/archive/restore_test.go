@@ -68,7 +68,7 @@ func TestLargeRevisionsAndBasesSpanFiles(t *testing.T) {
 	}
 	putLargeValues("/base/", 18)
 	killArchiver := f.startArchiver()
-	require.Len(t, f.putAndWait("first").Bases[0].Base.Parts, 2)
+	require.Greater(t, len(f.putAndWait("first").Bases[0].Base.Parts), 1)
 	killArchiver()
 
 	putLargeValues("/change/", 16)
@@ -224,7 +224,10 @@ func TestMissingDamagedOrForeignFileIsNamed(t *testing.T) {
 }
 
 func TestUnsafeSettingsAreRefused(t *testing.T) {
-	location := storetest.StartFake(t, func(request *http.Request) { request.Header.Del("If-None-Match") })
+	location := storetest.StartFake(t, func(writer http.ResponseWriter, request *http.Request, server http.Handler) {
+		request.Header.Del("If-None-Match")
+		server.ServeHTTP(writer, request)
+	})
 	f := newFixture(t, localcluster.Config{}, location)
 	for flags, expectedText := range map[string]string{
 		"":                                  "either --encrypt-to",

@@ -24,7 +24,7 @@ func TestEachStoreKeepsTheContractAndAnArchive(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			location := startStore(t)
-			store, err := objectstore.Open(location)
+			store, err := objectstore.Open(location, nil)
 			require.NoError(t, err)
 			t.Run("ExclusiveCreation", func(t *testing.T) { testExclusiveCreation(t, store) })
 			t.Run("List", func(t *testing.T) { testList(t, store) })
@@ -104,7 +104,7 @@ func testList(t *testing.T, store objectstore.Store) {
 
 func TestMistypedLocationIsRefused(t *testing.T) {
 	for _, location := range []string{"", " ", "s3://", "s3:/bucket/prefix", "s3://a/prefix", "gs://bucket"} {
-		_, err := objectstore.Open(location)
+		_, err := objectstore.Open(location, nil)
 		require.ErrorContains(t, err, "s3://BUCKET/PREFIX", location)
 	}
 }

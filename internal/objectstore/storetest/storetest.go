@@ -41,16 +41,20 @@ func selectEndpoint(t *testing.T, endpointURL string) (location string) {
 	return "s3://" + bucketName + "/cluster 1/"
 }
 
-// StartFake returns a location in gofakes3. editRequest may be nil.
-func StartFake(t *testing.T, editRequest func(*http.Request)) (location string) {
+// Interceptor answers a request in place of server, to which it can pass it.
+type Interceptor func(writer http.ResponseWriter, request *http.Request, server http.Handler)
+
+// StartFake returns a location in gofakes3. intercept may be nil.
+func StartFake(t *testing.T, intercept Interceptor) (location string) {
 	backend := s3mem.New()
 	require.NoError(t, backend.CreateBucket(bucketName))
 	handler := gofakes3.New(backend).Server()
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if editRequest != nil {
-			editRequest(request)
+		if intercept == nil {
+			handler.ServeHTTP(writer, request)
+		} else {
+			intercept(writer, request, handler)
 		}
-		handler.ServeHTTP(writer, request)
 	}))
 	t.Cleanup(server.Close)
 	return selectEndpoint(t, server.URL)

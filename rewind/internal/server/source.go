@@ -94,7 +94,8 @@ func (o *sourceOptions) joinArchive(ctx context.Context, live *client.Client) (_
 	if stored.Identities, err = encryption.LoadIdentities(o.identityPath); err != nil {
 		return nil, fmt.Errorf("--identity: %w", err)
 	}
-	if stored.Store, err = objectstore.Open(o.archiveLocation); err != nil {
+	reportRetry := func(err error) { klog.ErrorS(err, "Repeating a request to the archive") }
+	if stored.Store, err = objectstore.Open(o.archiveLocation, reportRetry); err != nil {
 		return nil, err
 	}
 	joined, err := historysource.OpenArchive(ctx, stored, live)
