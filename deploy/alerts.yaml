@@ -118,7 +118,13 @@ groups:
         annotations:
           summary: "The {{ $labels.role }} certificate of {{ $labels.instance }} expires within 14 days."
       - alert: RevstoreArchiveStale
-        expr: time() - max by (job) (max_over_time(revstore_archive_point_timestamp_seconds[1d])) > 120
+        # The second term keeps the alert once the archivers have been gone for a day. To retire one, exclude its job there.
+        expr: |
+          time() - max by (job) (max_over_time(revstore_archive_point_timestamp_seconds[1d])) > 120
+          or (
+            max by (job) (max_over_time(ALERTS{alertname="RevstoreArchiveStale"}[1d]))
+            unless max by (job) (max_over_time(revstore_archive_point_timestamp_seconds[1d]))
+          )
         for: 5m
         labels: {severity: critical}
         annotations:

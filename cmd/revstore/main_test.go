@@ -22,6 +22,13 @@ func TestAlternativeSpellingsOfFlagsTakeEffect(t *testing.T) {
 	require.Empty(t, node.ListIgnoredFlags(flags))
 }
 
+func TestAmbiguousUnitIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, argument := range []string{"--history-retention=6M", "--quota-backend-bytes=1,5GiB", "--memory-budget=1,5GiB"} {
+		require.ErrorContains(t, newServeCommand().Flags().Parse([]string{argument}), "ambiguous", argument)
+	}
+}
+
 func TestManualListsEveryFlag(t *testing.T) {
 	t.Parallel()
 	manual := readManualPage(t, "configuration.md")

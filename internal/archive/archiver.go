@@ -371,7 +371,7 @@ func (a *archiver) archivePoint(ctx context.Context) error {
 		}
 		return err
 	}
-	a.indexer.commitPoint(manifest, archivedRevision)
+	a.indexer.commitPoint(manifest, archivedRevision, point.State)
 	if base != nil {
 		a.Logger.Info("archived a base",
 			"point", manifest.Sequence, "revision", base.Revision, "bytes", base.GetSizeBytes())

@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/voskar-cloud/revstore/internal/changepage"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
 const (
@@ -53,6 +55,8 @@ type indexer struct {
 	spanWriters        sync.WaitGroup
 	// spanPurgeCount is the result of countPassedPurges at the first point of span.
 	spanPurgeCount int64
+	// clusterVersion is that of the first point of span.
+	clusterVersion clusterversion.Version
 }
 
 // addPage blocks while tableConcurrency tables are pending.
@@ -67,14 +71,17 @@ func (x *indexer) addPage(page []byte) {
 // discardPoint forgets the pages since the last commitPoint. Their tables expire.
 func (x *indexer) discardPoint() { x.current = pageBuffer{} }
 
-// commitPoint adds manifest, whose events follow previousRevision and were passed to addPage, to the span.
-func (x *indexer) commitPoint(manifest *Manifest, previousRevision int64) {
+// commitPoint adds manifest, whose events follow previousRevision and were passed to addPage, to the span. state is
+// that of its point.
+func (x *indexer) commitPoint(manifest *Manifest, previousRevision int64, state []byte) {
 	if manifest.Sequence != x.span.lastSequence+1 || manifest.Base != nil {
 		x.finishSpan()
 	}
 	if x.span.firstSequence == 0 {
 		x.span = span{firstSequence: manifest.Sequence, previousRevision: previousRevision}
 		x.spanPurgeCount = x.countPassedPurges()
+		description, _ := mvcc.DescribeState(state) // Without a version, no feature is used.
+		x.clusterVersion = description.ClusterVersion
 	}
 	x.span.lastSequence, x.span.lastRevision, x.spanChecksum = manifest.Sequence, manifest.Revision, manifest.Checksum
 	x.committed = pageBuffer{
@@ -94,7 +101,7 @@ func (x *indexer) startTable(buffer *pageBuffer, sequence, purgeCount int64) {
 		return
 	}
 	pages, sizeBytes, pending := buffer.pages, buffer.sizeBytes, &pendingTable{done: make(chan struct{})}
-	writer := &tableWriter{recipients: x.Recipients, encoder: tableEncoder}
+	writer := &tableWriter{recipients: x.Recipients, encoder: tableEncoder, marksPutOnlyBlocks: x.clusterVersion.Has(clusterversion.PutOnlyBlocks)}
 	if buffer == &x.current || len(buffer.tables) > 0 {
 		writer.encoder = fastEncoder
 	}

@@ -70,8 +70,10 @@ func appendComponentHashes(hashes []uint32, text []byte) []uint32 {
 type tableWriter struct {
 	recipients encryption.Recipients
 	encoder    *zstd.Encoder
-	stored     bytes.Buffer
-	list       archivepb.BlockList
+	// marksPutOnlyBlocks requires clusterversion.PutOnlyBlocks.
+	marksPutOnlyBlocks bool
+	stored             bytes.Buffer
+	list               archivepb.BlockList
 	// block is nil while page is empty. Its LastKey refers to the last event.
 	block      *archivepb.Block
 	page       changepage.Writer
@@ -82,7 +84,7 @@ type tableWriter struct {
 // appendEvent retains the key of event until the next call.
 func (w *tableWriter) appendEvent(event *changepage.Event) {
 	if w.block == nil {
-		w.block = &archivepb.Block{FirstKey: bytes.Clone(event.Key), HasOnlyPuts: true}
+		w.block = &archivepb.Block{FirstKey: bytes.Clone(event.Key), HasOnlyPuts: w.marksPutOnlyBlocks}
 	}
 	if !bytes.HasPrefix(w.block.LastKey, event.Key[:bytes.LastIndexByte(event.Key, '/')+1]) {
 		w.block.ComponentHashes = appendComponentHashes(w.block.ComponentHashes, event.Key)

@@ -3,17 +3,16 @@ package node
 import (
 	"errors"
 	"fmt"
-	"math"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
 	"github.com/voskar-cloud/revstore/internal/replica"
+	"github.com/voskar-cloud/revstore/internal/units"
 )
 
 // RegisterFlags defines the flags of "revstore serve" and sets c to their defaults.
@@ -95,9 +94,9 @@ func (c *Config) registerServingFlags(flags *pflag.FlagSet) {
 type duration time.Duration
 
 func (d *duration) Set(value string) error {
-	parsed, err := time.ParseDuration(strings.ToLower(strings.ReplaceAll(value, " ", "")))
+	parsed, err := units.ParseDuration(value)
 	if err != nil {
-		return errors.New("expected a duration in h, m, s or ms, such as 90m or 24h")
+		return err
 	}
 	*d = duration(parsed)
 	return nil
@@ -112,9 +111,9 @@ type byteCount int64
 func (b *byteCount) Set(value string) error {
 	// etcd takes a negative quota to mean none.
 	digits, isNegative := strings.CutPrefix(strings.TrimSpace(value), "-")
-	parsed, err := humanize.ParseBytes(digits)
-	if err != nil || parsed > math.MaxInt64 {
-		return errors.New("expected a number of bytes or a size such as 8GiB")
+	parsed, err := units.ParseBytes(digits)
+	if err != nil {
+		return err
 	}
 	if *b = byteCount(parsed); isNegative {
 		*b = -*b

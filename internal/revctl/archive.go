@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"regexp"
 	"runtime/debug"
 	"strconv"
 	"strings"
@@ -37,6 +38,9 @@ const (
 	// archiverMemoryBytes exceeds the archiver's buffers. It keeps their garbage from doubling its memory.
 	archiverMemoryBytes = 384 << 20
 )
+
+// bareMinutesPattern matches an age that can be meant as months.
+var bareMinutesPattern = regexp.MustCompile(`^[-\s]*[\d.]+\s*m\s*$`)
 
 func (a *app) newArchiveCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -109,6 +113,9 @@ func (a *app) newArchiveRunCommand() *cobra.Command {
 	_ = command.MarkFlagRequired("to") // It fails only for an unknown flag.
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config, err := a.newArchiverConfig(options)
+		if err == nil && bareMinutesPattern.MatchString(options.retention) {
+			err = a.checkRetentionIsKept(command.Context(), options, config.Retention)
+		}
 		if err != nil {
 			return err
 		}
@@ -122,8 +129,7 @@ func (a *app) newArchiverConfig(options archiveRunFlags) (config archive.Config,
 		Recipients: a.recipients, Interval: options.interval, CallTimeout: a.connection.requestTimeout,
 		Logger: slog.New(slog.NewTextHandler(a.stderr, nil)),
 	}
-	var isAge bool
-	config.Retention, isAge = parseAge(options.retention)
+	config.Retention, err = parseAge(options.retention)
 	switch {
 	case options.allowsUnencrypted == (len(a.recipients.ListKeys()) > 0):
 		return config, errors.New(
@@ -132,11 +138,10 @@ func (a *app) newArchiverConfig(options archiveRunFlags) (config archive.Config,
 		)
 	case options.interval < minArchiveInterval:
 		return config, fmt.Errorf("--interval is %s, expected at least %s", options.interval, minArchiveInterval)
-	case !isAge || config.Retention < options.interval:
-		return config, fmt.Errorf(
-			"--keep is %q, expected an age such as 30d or 12h, of at least --interval",
-			options.retention,
-		)
+	case err != nil:
+		return config, fmt.Errorf("--keep is %q: %w", options.retention, err)
+	case config.Retention < options.interval:
+		return config, fmt.Errorf("--keep is %q, expected at least --interval", options.retention)
 	}
 	if options.replacedCluster != "" {
 		config.ReplacedClusterID, err = strconv.ParseUint(strings.TrimSpace(options.replacedCluster), 16, 64)
@@ -156,6 +161,22 @@ func (a *app) newArchiverConfig(options archiveRunFlags) (config archive.Config,
 		}
 	})
 	return config, err
+}
+
+// checkRetentionIsKept fails if the archive has had a much longer retention, whose points would expire.
+func (a *app) checkRetentionIsKept(ctx context.Context, options archiveRunFlags, retention time.Duration) error {
+	_, status, err := a.readArchiveStatus(ctx, options.location)
+	if errors.Is(err, archive.ErrEmpty) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// With this retention, the second base would have replaced the first, and a sole one would have a successor.
+	if status.Newest.Time.Sub(status.Bases[min(1, len(status.Bases)-1)].Time) > 2*retention {
+		return fmt.Errorf("--keep %s means minutes, and would expire the points from %s on; write %gmin for that, or a number of days such as 180d",
+			options.retention, formatTime(status.Bases[0].Time), retention.Minutes())
+	}
+	return nil
 }
 
 func (a *app) runArchiver(ctx context.Context, config archive.Config, metricsAddress string) error {
@@ -183,6 +204,7 @@ func (a *app) runArchiver(ctx context.Context, config archive.Config, metricsAdd
 	config.Client, config.Registerer = archivepb.NewArchiveClient(a.client.ActiveConnection()), registry
 	config.KeyClient = pb.NewKVClient(a.client.ActiveConnection())
 	config.StartBackup = func(ctx context.Context) (io.Reader, func()) { return a.startTransfer(ctx, a.client) }
+	config.Logger.Info("archiving", "to", config.Store, "keep", config.Retention)
 	err := archive.Run(ctx, config)
 	if foreign, isForeign := errors.AsType[*archive.ForeignClusterError](err); isForeign {
 		return fmt.Errorf(

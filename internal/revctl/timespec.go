@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/units"
 )
 
 const timeHelp = `TIME is RFC 3339, "2027-01-07 10:15", "10:15:30" (both in the local zone), or an age such as 10m or -1h30m.`
@@ -45,7 +46,8 @@ var timeLayouts = func() []string {
 
 // parseTime interprets a TIME, relative to now and in its zone.
 func parseTime(text string, now time.Time) (time.Time, error) {
-	if age, isAge := parseAge(text); isAge {
+	age, ageErr := parseAge(text)
+	if ageErr == nil {
 		return now.Add(-age), nil
 	}
 	normalized, location := normalizeTime(text, now)
@@ -61,6 +63,9 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 			return parsed, nil
 		}
 		return resolveRepeatedTime(parsed, now)
+	}
+	if errors.Is(ageErr, units.ErrAmbiguous) && !strings.ContainsAny(strings.TrimLeft(text, " -"), ":/-") {
+		return time.Time{}, fmt.Errorf("%q is not a time, because %w", text, ageErr)
 	}
 	return time.Time{}, fmt.Errorf("%q is not a time. %s", text, timeHelp)
 }
@@ -121,10 +126,10 @@ func addNearestDate(clock, now time.Time) time.Time {
 	return today
 }
 
-func parseAge(text string) (age time.Duration, isAge bool) {
-	text = strings.Join(strings.Fields(strings.ToLower(text)), "")
-	if text == "now" {
-		return 0, true
+func parseAge(text string) (time.Duration, error) {
+	text, err := units.NormalizeDuration(text)
+	if err != nil || text == "now" {
+		return 0, err
 	}
 	text = ageUnitPattern.ReplaceAllString(strings.TrimSuffix(strings.TrimPrefix(text, "-"), "ago"), "$1")
 	if match := ageDaysPattern.FindStringSubmatch(text); match != nil {
@@ -132,7 +137,10 @@ func parseAge(text string) (age time.Duration, isAge bool) {
 		text = fmt.Sprintf("%dh%s", 24*dayCount, text[len(match[0]):])
 	}
 	age, err := time.ParseDuration(text)
-	return age, err == nil && text != "0" && text[0] != '+' && text[0] != '-'
+	if err != nil || text == "0" || text[0] == '+' || text[0] == '-' {
+		return 0, errors.New("expected an age in d, h, min or s, such as 30d or 12h")
+	}
+	return age, nil
 }
 
 // formatTime rounds up to a millisecond. A truncated commit time, passed to --at, would select the previous revision.

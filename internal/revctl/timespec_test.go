@@ -14,7 +14,7 @@ func TestParseTime(t *testing.T) {
 	for expectedAge, spellings := range map[time.Duration][]string{
 		0: {"now", "0s"},
 		15 * time.Minute: {
-			"15m", "-15m", " 15M ", "15 min", "15 minutes ago", "900s", "0.25h", "10:15", "10:15:00", "10:15 am", "08:15Z", "2027-01-07 10:15",
+			"15m", "-15m", " 15 MIN ", "15 min", "15 minutes ago", "900s", "0.25h", "10:15", "10:15:00", "10:15 am", "08:15Z", "2027-01-07 10:15",
 			"2027-01-07T10:15", "2027-01-07t08:15:00z", "2027-01-07T09:15:00+01:00", "2027-01-07 08:15:00 UTC", "2027-01-07 10:15:00 +0200",
 			"Thu Jan  7 10:15:00 EET 2027", "Thu Jan 7 08:15:00 AM UTC 2027", "Thu, 07 Jan 2027 08:15:00 +0000", "2027-01-07 10:15:00 +0200 EET",
 			"2027/01/07 10:15", "2027-1-7 8:15 gmt", "08:15 UTC", "09:15+01", "Today 10:15",
@@ -33,7 +33,7 @@ func TestParseTime(t *testing.T) {
 			require.Equal(t, expectedAge, testNow.Sub(parsed), text)
 		}
 	}
-	for _, text := range []string{"", "-", "ago", "0", "10", "+10m", "--10m", "25:00", "2027-02-30 10:15", "soon", "10:15 CST", "07/01/2027 10:15", "UTC", "9999999h"} {
+	for _, text := range []string{"", "-", "ago", "0", "10", "+10m", "--10m", "25:00", "2027-02-30 10:15", "soon", "10:15 CST", "07/01/2027 10:15", "UTC", "9999999h", "6M", "6 M ago", "1 30m", "1M2d"} {
 		_, err := parseTime(text, testNow)
 		require.ErrorContains(t, err, "is not a time", text)
 	}

@@ -232,6 +232,7 @@ func TestUnsafeSettingsAreRefused(t *testing.T) {
 	for flags, expectedText := range map[string]string{
 		"":                                  "either --encrypt-to",
 		"--allow-unencrypted --keep 30":     `--keep is "30"`,
+		"--allow-unencrypted --keep 6M":     "months or minutes",
 		"--allow-unencrypted --keep 0s":     `--keep is "0s"`,
 		"--allow-unencrypted --interval 0s": "--interval is 0s",
 		"--allow-unencrypted":               "ignores If-None-Match",
@@ -243,6 +244,20 @@ func TestUnsafeSettingsAreRefused(t *testing.T) {
 	}
 	f.requireRevctlError("no archived point", "archive", "status", location)
 	f.requireRevctlError("bucket does not exist", "archive", "status", "s3://missing/prefix")
+}
+
+func TestBareMinutesDoNotShortenRetention(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
+	killArchiver := f.startArchiver("--keep=6m")
+	f.startLoad()
+	f.waitForStatus(func(status archive.Status) bool {
+		return status.Newest.Time.Sub(status.Bases[0].Time) > 200*time.Millisecond
+	})
+	killArchiver()
+	f.requireRevctlError("means minutes", "archive", "run", "--to", f.location, "--allow-unencrypted", "--interval=10ms", "--keep=0.001m")
+	f.startArchiver("--keep=0.001min")
+	f.waitForStatus(func(status archive.Status) bool { return status.Newest.OldestSequence > 1 })
 }
 
 func TestEarlierTimeRevivesNoUser(t *testing.T) {

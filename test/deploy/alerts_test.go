@@ -61,6 +61,10 @@ func getAlertsPath() string {
 
 // requireFiringCount counts the alerts that match selector after 40 minutes of healthySeries with changes.
 func requireFiringCount(t *testing.T, job string, changes seriesValues, selector string, expectedCount int) {
+	requireFiringCountAt(t, "40m", job, changes, selector, expectedCount)
+}
+
+func requireFiringCountAt(t *testing.T, evalTime, job string, changes seriesValues, selector string, expectedCount int) {
 	type object = map[string]any
 	series := maps.Clone(healthySeries)
 	maps.Copy(series, changes)
@@ -71,7 +75,7 @@ func requireFiringCount(t *testing.T, job string, changes seriesValues, selector
 	}
 	check := object{
 		"expr":      `count(ALERTS{alertstate="firing",` + selector + `}) or vector(0)`,
-		"eval_time": "40m", "exp_samples": []object{{"labels": "{}", "value": expectedCount}},
+		"eval_time": evalTime, "exp_samples": []object{{"labels": "{}", "value": expectedCount}},
 	}
 	content, err := yaml.Marshal(object{
 		"rule_files": []string{getAlertsPath()},
@@ -97,6 +101,13 @@ func TestEveryAlertFiresUnderAnyJobName(t *testing.T) {
 			requireFiringCount(t, job, faultsByAlert[alert[1]], fmt.Sprintf("alertname=%q,job=%q", alert[1], job), 1)
 		}
 	}
+}
+
+func TestArchiveAlertLastsUntilNewPoint(t *testing.T) {
+	t.Parallel()
+	const selector, seriesName = `alertname="RevstoreArchiveStale"`, "revstore_archive_point_timestamp_seconds{}"
+	requireFiringCountAt(t, "50h", "archiver", seriesValues{seriesName: "0+60x5 stale"}, selector, 1)
+	requireFiringCountAt(t, "50h", "archiver", seriesValues{seriesName: "0+60x5 stale _x2983 179400+60x20"}, selector, 0)
 }
 
 func TestJobWithoutMembersFiresOnlyTargetsMissing(t *testing.T) {
