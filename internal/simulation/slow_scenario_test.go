@@ -5,7 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/voskar-cloud/revstore/internal/consensus/outlier"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
 // slowFault lasts until restore is called, or the faults end.
@@ -214,4 +219,38 @@ func TestSentWriteOfSlowMemberIsAnsweredBeforeItsBacklog(t *testing.T) {
 		requireCondition(c, "the write is acknowledged", func() bool { return *isAcknowledged })
 	})
 	t.Skip("expected failure: a slow member answers a committed write only after it has applied its backlog")
+}
+
+func TestScenarioSheddingMemberHoldsWritesWhileItFallsBehind(t *testing.T) {
+	runSuspectScenario(t, false)
+}
+
+func TestScenarioMemberThatKeepsItsClientsHoldsNoWrite(t *testing.T) { runSuspectScenario(t, true) }
+
+func runSuspectScenario(t *testing.T, keepsClients bool) {
+	runSlowScenario(t, make([]int32, 3), func(c *cluster, members []*member) {
+		leader, slow := members[0], members[1]
+		slow.keepsClients = keepsClients
+		restartMember(slow)
+		requireProgress(c, members...)
+		c.runFor(5 * time.Second)
+		release := holdMessages(c, func(message *raftpb.Message) bool { return isSentTo(message, slow) })
+		defer release(matchAll)
+		c.runFor(150 * time.Millisecond)
+		// Only the proposals of a caller are held, and those of the workload have none.
+		put, _ := c.workload.newPut("scenario", 0)
+		command, err := slow.process.replica.GetStore().EncodeWriteTxn(&pb.TxnRequest{Success: []*pb.RequestOp{put}})
+		require.NoError(t, err)
+		slow.process.schedule(0, func() {
+			slow.process.replica.QueueProposal(t.Context(), command, func(mvcc.Result, error) {})
+			slow.process.replica.FlushProposals()
+		})
+		isCommitted := c.runUntil(20*time.Millisecond, func() bool {
+			response, err := leader.process.replica.GetStore().Range(&pb.RangeRequest{Key: []byte("scenario")})
+			return err == nil && response.Count > 0
+		})
+		if isCommitted != keepsClients {
+			c.reportViolation("the write is committed at once: %t, expected %t", isCommitted, keepsClients)
+		}
+	})
 }
