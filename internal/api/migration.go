@@ -14,6 +14,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/migrationpb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
@@ -63,6 +64,10 @@ func (s *migrationServer) ApplyStep(stream migrationpb.Migration_ApplyStepServer
 		return nil
 	}
 	return serveMergedRequest(s.service, stream, "migration", step, checkSize, func() (any, error) {
+		// GetState, which precedes every step, has waited until this member had applied the cluster version.
+		if len(step.Access) > 0 && !s.Backend.GetStore().GetClusterVersion().Has(clusterversion.AccessControl) {
+			return nil, mvcc.ErrUsersUnavailable
+		}
 		if err := s.checkSourceEndpoints(stream.Context(), step.Source); err != nil {
 			return nil, err
 		}

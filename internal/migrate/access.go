@@ -2,11 +2,16 @@ package migrate
 
 import (
 	"context"
+	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
+	"github.com/voskar-cloud/revstore/api/versionpb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/etcdimport"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
@@ -25,6 +30,9 @@ func (s *session) readAccessChange(ctx context.Context) ([][]byte, error) {
 		isComparable && copied.Enabled == expected.Enabled && copied.AuthRevision == expected.AuthRevision {
 		return nil, err
 	}
+	if err := s.checkUsersAvailable(ctx); err != nil {
+		return nil, err
+	}
 	file, err := vfs.CreateUnnamedFile(s.WorkDirectory)
 	if err != nil {
 		return nil, err
@@ -40,6 +48,20 @@ func (s *session) readAccessChange(ctx context.Context) ([][]byte, error) {
 	}
 	encoded, err := proto.Marshal(access)
 	return [][]byte{encoded}, err
+}
+
+// checkUsersAvailable fails unless the store's cluster version has users. A member of an earlier release would accept a
+// step without its users.
+func (s *session) checkUsersAvailable(ctx context.Context) error {
+	state, err := versionpb.NewClusterVersionClient(s.store).GetState(ctx, &versionpb.GetStateRequest{})
+	switch {
+	case err != nil && status.Code(err) != codes.Unimplemented:
+		return err
+	case clusterversion.Version(state.GetVersion()).Has(clusterversion.AccessControl):
+		return nil
+	}
+	return fmt.Errorf(`etcd has or has had users or roles, and users and roles need cluster version %d; upgrade every member of the `+
+		`new cluster, run "revctl cluster-version finalize", and repeat the command`, clusterversion.AccessControl)
 }
 
 // copyAccess returns once the store has had the same users and roles as etcd.

@@ -57,11 +57,9 @@ func (a *applier) replaceAccess(next *auth.State) {
 
 // decodeCopiedAccess returns the state after the field access of a migration's step.
 func (a *applier) decodeCopiedAccess(encoded []byte) (*auth.State, error) {
-	if len(encoded) == 0 {
+	// A build without users ignores the field, and applies the rest of the step.
+	if len(encoded) == 0 || !a.clusterVersion.Has(clusterversion.AccessControl) {
 		return a.access, nil
-	}
-	if !a.clusterVersion.Has(clusterversion.AccessControl) {
-		return nil, ErrUsersUnavailable
 	}
 	copied := &accesspb.State{}
 	if err := a.decodeMessage(encoded, copied); err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/etcdimport"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/seed"
@@ -53,6 +54,8 @@ func (a *app) newImportCommand() *cobra.Command {
 		if access := result.Access; access != nil {
 			a.printNote("Imported %s and %s. Authentication enabled: %t.",
 				formatCount(len(access.Users), "user"), formatCount(len(access.Roles), "role"), access.IsEnabled)
+			a.printNote("The new cluster has cluster version %d or later, also with --hold-cluster-version, so release %s cannot open it.",
+				clusterversion.AccessControl, clusterversion.PreviousRelease)
 		}
 		record := importRecord{Revision: result.Revision, KeyCount: result.KeyCount, LeaseCount: len(result.LeaseTTLs), StartRevision: result.StartRevision}
 		return a.printResult(record, fmt.Sprintf(

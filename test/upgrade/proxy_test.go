@@ -12,7 +12,9 @@ import (
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
-func TestProxyAndMembersCanBeUpgradedInEitherOrder(t *testing.T) { runForEachRelease(t, testUpgradeOrders) }
+func TestProxyAndMembersCanBeUpgradedInEitherOrder(t *testing.T) {
+	runForEachRelease(t, testUpgradeOrders)
+}
 
 func testUpgradeOrders(t *testing.T, source release) {
 	released, current := source.getBuild(t), getCurrentBuild(t)
