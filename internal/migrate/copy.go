@@ -159,10 +159,14 @@ func (s *session) loadSnapshot(ctx context.Context, minRevision int64) error {
 }
 
 func (s *session) receiveSnapshot(ctx context.Context, writer io.Writer) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	errStalled := status.Errorf(codes.DeadlineExceeded, "the snapshot has made no progress for %s", s.RequestTimeout)
+	stallTimer := time.AfterFunc(s.RequestTimeout, func() { cancel(errStalled) })
+	defer stallTimer.Stop()
 	stream, err := pb.NewMaintenanceClient(s.etcd).Snapshot(ctx, &pb.SnapshotRequest{})
 	for err == nil {
+		stallTimer.Reset(s.RequestTimeout)
 		var response *pb.SnapshotResponse
 		response, err = stream.Recv()
 		if err == nil {
@@ -171,6 +175,9 @@ func (s *session) receiveSnapshot(ctx context.Context, writer io.Writer) error {
 	}
 	if errors.Is(err, io.EOF) {
 		return nil
+	}
+	if errors.Is(context.Cause(ctx), errStalled) {
+		return errStalled
 	}
 	return err
 }

@@ -2,11 +2,11 @@ package migrate
 
 import (
 	"context"
-	"slices"
+	"math"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 )
@@ -15,8 +15,6 @@ const (
 	// maxLag is how far the copy may be behind when etcd is fenced.
 	maxLag               = time.Second
 	revisionPollInterval = 2 * time.Millisecond
-	stepLeaseCount       = 10_000
-	concurrentLeaseReads = 64
 )
 
 func (s *session) cutOver(ctx context.Context) error {
@@ -35,7 +33,7 @@ func (s *session) cutOver(ctx context.Context) error {
 		})
 	}
 	if err == nil {
-		err = s.applyStep(ctx, &migrationpb.Step{Phase: migrationpb.Phase_PHASE_COMPLETED, Leases: s.overdueLeases})
+		err = s.applyStep(ctx, &migrationpb.Step{Phase: migrationpb.Phase_PHASE_COMPLETED})
 	}
 	if err == nil {
 		s.ReportProgress("Cut over at revision %d. Writes waited for %s.",
@@ -51,18 +49,26 @@ func runStages(ctx context.Context, stages ...func(context.Context) error) (err 
 	return err
 }
 
-// catchUp returns once the copy is less than maxLag behind.
+// catchUp returns once the copy is less than maxLag behind. It fails if the lag has not shrunk for RetryTimeout.
 func (s *session) catchUp(ctx context.Context) error {
-	for {
+	for minLag, progressTime := time.Duration(math.MaxInt64), time.Now(); ; {
 		startTime := time.Now()
 		err := s.waitForEtcdRevision(ctx)
-		if err != nil || time.Since(startTime) < maxLag {
+		lag := time.Since(startTime)
+		switch {
+		case err != nil || lag < maxLag:
 			return err
+		case lag < minLag:
+			minLag, progressTime = lag, time.Now()
+		case time.Since(progressTime) > s.RetryTimeout:
+			return status.Errorf(codes.DeadlineExceeded, "the copy stays %s behind etcd, expected under %s; reduce the writes to etcd",
+				lag.Round(time.Millisecond), maxLag)
 		}
 	}
 }
 
-// waitForEtcdRevision returns once the store has every write that etcd acknowledged before the call.
+// waitForEtcdRevision returns once the store has every write that etcd acknowledged before the call. It fails if no
+// event is copied for RequestTimeout.
 func (s *session) waitForEtcdRevision(ctx context.Context) error {
 	state := s.getState()
 	header, err := s.etcd.readHeader(ctx)
@@ -72,61 +78,18 @@ func (s *session) waitForEtcdRevision(ctx context.Context) error {
 	if header.Revision < state.Revision {
 		return newRevisionError(header.Revision, state.Revision)
 	}
-	for ; ctx.Err() == nil && (state.Phase == migrationpb.Phase_PHASE_LOADING || state.Revision < header.Revision); state = s.getState() {
-		time.Sleep(revisionPollInterval)
+	for progressTime := time.Now(); ctx.Err() == nil; time.Sleep(revisionPollInterval) {
+		previous := state
+		state = s.getState()
+		switch {
+		case state.Phase != migrationpb.Phase_PHASE_LOADING && state.Revision >= header.Revision:
+			return nil
+		case state.Phase == migrationpb.Phase_PHASE_LOADING || state != previous: // Each call of a load has a timeout.
+			progressTime = time.Now()
+		case time.Since(progressTime) > s.RequestTimeout:
+			return status.Errorf(codes.DeadlineExceeded, "%s has sent no event after revision %d for %s, expected revision %d",
+				s.etcd.name, state.Revision, s.RequestTimeout, header.Revision)
+		}
 	}
 	return ctx.Err()
-}
-
-// copyLeases gives the store the leases of etcd, which has no watch for them. It reads every TTL, because a client can
-// revoke a lease and grant its id again.
-func (s *session) copyLeases(ctx context.Context) error {
-	stored, err := pb.NewLeaseClient(s.store).LeaseLeases(withLocalReads(ctx), &pb.LeaseLeasesRequest{})
-	if err != nil {
-		return err
-	}
-	etcd := pb.NewLeaseClient(s.etcd)
-	granted, err := etcd.LeaseLeases(ctx, &pb.LeaseLeasesRequest{})
-	if err != nil {
-		return err
-	}
-	var updates []*migrationpb.Lease
-	grantedIDs := map[int64]bool{}
-	readers, readCtx := errgroup.WithContext(ctx)
-	readers.SetLimit(concurrentLeaseReads)
-	isOverdue := make([]bool, len(granted.Leases))
-	for index, lease := range granted.Leases {
-		grantedIDs[lease.ID] = true
-		update := &migrationpb.Lease{Id: lease.ID}
-		updates = append(updates, update)
-		readers.Go(func() error {
-			response, err := etcd.LeaseTimeToLive(readCtx, &pb.LeaseTimeToLiveRequest{ID: lease.ID})
-			update.TtlSeconds, isOverdue[index] = response.GetGrantedTTL(), response.GetTTL() < 0
-			return err
-		})
-	}
-	for _, lease := range stored.Leases {
-		if !grantedIDs[lease.ID] {
-			updates = append(updates, &migrationpb.Lease{Id: lease.ID})
-		}
-	}
-	err = readers.Wait()
-	s.overdueLeases = nil
-	for index, lease := range granted.Leases {
-		if isOverdue[index] {
-			s.overdueLeases = append(s.overdueLeases, &migrationpb.Lease{Id: lease.ID, TtlSeconds: -1})
-		}
-	}
-	updates = slices.DeleteFunc(updates, func(update *migrationpb.Lease) bool {
-		return update.TtlSeconds > 0 && update.TtlSeconds == s.copiedLeases[update.Id]
-	})
-	for _, update := range updates {
-		s.copiedLeases[update.Id] = update.TtlSeconds
-	}
-	for chunk := range slices.Chunk(updates, stepLeaseCount) {
-		if err == nil {
-			err = s.applyStep(ctx, &migrationpb.Step{Leases: chunk})
-		}
-	}
-	return err
 }

@@ -16,17 +16,22 @@ import (
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
-const retryInterval = 500 * time.Millisecond
+const (
+	retryInterval = 500 * time.Millisecond
+	// minAttemptCount keeps a long attempt from using up Migrator.RetryTimeout.
+	minAttemptCount = 3
+)
 
 var (
 	// ErrCompleted reports that revstore has replaced etcd.
 	ErrCompleted = errors.New("the migration is completed")
 	// errSuperseded reports that another process has started an epoch.
 	errSuperseded = errors.New(`another "revctl migrate" has taken over`)
+	// errRetryTimeout reports that transient errors have lasted for Migrator.RetryTimeout.
+	errRetryTimeout = errors.New("every attempt has failed")
 )
 
-// Migrator runs one command. Each command repeats its work after a failure of a server or connection, until its
-// context ends.
+// Migrator runs one command. Each command repeats its work after a failure of a server or connection.
 type Migrator struct {
 	StoreEndpoints []string
 	StoreTLS       *tls.Config
@@ -38,6 +43,8 @@ type Migrator struct {
 	// DialTimeout bounds the wait for the endpoints that checkEndpoints cannot reach.
 	DialTimeout    time.Duration
 	RequestTimeout time.Duration
+	// RetryTimeout is the time after a first failure from which a cutover or an abort starts no further attempt.
+	RetryTimeout time.Duration
 	// WorkDirectory holds a snapshot of etcd during a load.
 	WorkDirectory  string
 	ReportProgress func(format string, arguments ...any)
@@ -51,12 +58,15 @@ type Migrator struct {
 	// sessionCount selects the member of etcd for the next session.
 	sessionCount        int
 	hasCheckedEndpoints bool
+	// isFollowing exempts the command from RetryTimeout.
+	isFollowing bool
 	// mayBeFenced is set from the request for PHASE_FENCING until the removal of the fence.
 	mayBeFenced bool
 }
 
 // FollowEtcd keeps the store a current copy of etcd. It returns nil once another process has taken over.
 func (m *Migrator) FollowEtcd(ctx context.Context) error {
+	m.isFollowing = true
 	err := m.repeatSessions(ctx, func(s *session) error {
 		return s.copyWhile(ctx, func(ctx context.Context) error {
 			err := s.catchUp(ctx)
@@ -89,7 +99,12 @@ func (m *Migrator) CutOver(ctx context.Context) error {
 	if err != nil && !errors.Is(err, ErrCompleted) {
 		return err
 	}
-	return m.repeatAttempts(ctx, func(s *session) error { return s.retireEtcd(ctx) })
+	err = m.repeatAttempts(ctx, func(s *session) error { return s.retireEtcd(ctx) })
+	if errors.Is(err, errRetryTimeout) {
+		return fmt.Errorf("the new cluster serves its clients, but etcd may still confirm renewals; stop etcd, or repeat the cutover "+
+			"with all of its members in --from: %w", err)
+	}
+	return err
 }
 
 // AbortCutover stops every other command, and makes etcd accept writes again.
@@ -105,7 +120,8 @@ func (m *Migrator) repeatSessions(ctx context.Context, run func(*session) error)
 
 // repeatAttempts calls run with new connections after each transient error.
 func (m *Migrator) repeatAttempts(ctx context.Context, run func(*session) error) error {
-	for {
+	var endTime time.Time
+	for attemptCount := 1; ; attemptCount++ {
 		err := m.runSession(ctx, run)
 		switch status.Code(err) {
 		case codes.Aborted: // The next session finds the cause in the state.
@@ -116,6 +132,12 @@ func (m *Migrator) repeatAttempts(ctx context.Context, run func(*session) error)
 			}
 		default:
 			return err
+		}
+		if attemptCount == 1 {
+			endTime = time.Now().Add(m.RetryTimeout)
+		}
+		if !m.isFollowing && attemptCount >= minAttemptCount && time.Now().After(endTime) {
+			return fmt.Errorf("%w for %s: %w", errRetryTimeout, m.RetryTimeout, err)
 		}
 		select {
 		case <-ctx.Done():

@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -41,6 +42,10 @@ func (s *session) checkNotRetired(ctx context.Context) error {
 // retireEtcd permanently ends the quorum of an etcd that the store has replaced. No alarm stops a leader of etcd from
 // confirming renewals and answering linearizable reads.
 func (s *session) retireEtcd(ctx context.Context) error {
+	if s.isLoginImpossible(ctx) {
+		s.ReportProgress("etcd has no leader, so it accepts no login, and its members cannot be checked. Stop it now.")
+		return s.extendLeasesWhile(ctx, s.store, func(context.Context) error { return nil })
+	}
 	s.etcd = s.selectRemainingMember(ctx)
 	members, err := pb.NewClusterClient(s.etcd).MemberList(ctx, &pb.MemberListRequest{})
 	if err != nil {
@@ -51,7 +56,7 @@ func (s *session) retireEtcd(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.extendLeasesWhile(ctx, func(ctx context.Context) error {
+	return s.extendLeasesWhile(ctx, s.etcd, func(ctx context.Context) error {
 		if hasQuorum {
 			err := s.removeQuorum(ctx, members)
 			if err != nil {
@@ -60,6 +65,53 @@ func (s *session) retireEtcd(ctx context.Context) error {
 		}
 		return s.waitForStepDown(ctx)
 	})
+}
+
+// IsEtcdLeaderlessAfterCutover reports whether a failed login to etcd is the result of a completed cutover.
+func (m *Migrator) IsEtcdLeaderlessAfterCutover(ctx context.Context) (isLeaderless bool) {
+	_ = m.runSession(ctx, func(s *session) error { // The caller reports the failed login.
+		isLeaderless = s.getState().Phase == migrationpb.Phase_PHASE_COMPLETED && s.lacksLeader(ctx)
+		return nil
+	})
+	return isLeaderless
+}
+
+// isLoginImpossible reports whether etcd needs a password, and all members that answer have had no leader for
+// DialTimeout. That is how an etcd without a quorum appears to such a user, because a login passes through its log.
+func (s *session) isLoginImpossible(ctx context.Context) bool {
+	if s.EtcdLogin.User == "" {
+		return false
+	}
+	for startTime := time.Now(); s.lacksLeader(ctx); time.Sleep(leaderPollInterval) {
+		if time.Since(startTime) >= s.DialTimeout {
+			return true
+		}
+	}
+	return false
+}
+
+// lacksLeader reports whether a member of etcd answers, and each that does has no leader. It needs no token.
+func (s *session) lacksLeader(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), s.DialTimeout)
+	defer cancel()
+	results := make(chan error, len(s.etcdMembers))
+	for _, member := range s.etcdMembers {
+		go func() {
+			request := &pb.AuthenticateRequest{Name: s.EtcdLogin.User, Password: s.EtcdLogin.Password}
+			_, err := pb.NewAuthClient(member).Authenticate(ctx, request)
+			results <- err
+		}()
+	}
+	hasLeaderlessMember := false
+	for range s.etcdMembers {
+		switch err := <-results; {
+		case errors.Is(err, rpctypes.ErrGRPCNoLeader):
+			hasLeaderlessMember = true
+		case status.Code(err) != codes.Unavailable && status.Code(err) != codes.DeadlineExceeded:
+			return false
+		}
+	}
+	return hasLeaderlessMember
 }
 
 // selectRemainingMember returns the member of etcd that removeQuorum keeps. It prefers the leader, whose removal would
@@ -98,9 +150,15 @@ func (s *session) selectRemainingMember(ctx context.Context) connection {
 func (s *session) removeQuorum(ctx context.Context, members *pb.MemberListResponse) error {
 	s.ReportProgress("The new cluster serves. Removing etcd's quorum; if this is interrupted, repeat the cutover.")
 	cluster := pb.NewClusterClient(s.etcd)
-	for _, memberID := range s.orderRemovals(ctx, members) {
-		_, err := cluster.MemberRemove(ctx, &pb.MemberRemoveRequest{ID: memberID})
-		if err != nil {
+	memberIDs := s.orderRemovals(ctx, members)
+	for index := 0; len(memberIDs) > 0; {
+		_, err := cluster.MemberRemove(ctx, &pb.MemberRemoveRequest{ID: memberIDs[index]})
+		switch {
+		case err == nil:
+			memberIDs, index = slices.Delete(memberIDs, index, index+1), 0
+		case errors.Is(err, rpctypes.ErrGRPCUnhealthy) && index+1 < len(memberIDs):
+			index++ // The quorum needs that member, although EtcdEndpoints lacks it.
+		default:
 			return markMembershipRace(err)
 		}
 	}
@@ -135,6 +193,8 @@ func markMembershipRace(err error) error {
 
 // waitForStepDown takes up to two election timeouts of etcd.
 func (s *session) waitForStepDown(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, s.RetryTimeout)
+	defer cancel()
 	for {
 		response, err := s.etcd.readStatus(ctx)
 		if err != nil || response.Leader == 0 {
@@ -144,10 +204,10 @@ func (s *session) waitForStepDown(ctx context.Context) error {
 	}
 }
 
-// extendLeasesWhile renews etcd's leases in the store during run and once after it. So none expires in the store before
-// a deadline that etcd has confirmed since the cutover.
-func (s *session) extendLeasesWhile(ctx context.Context, run func(context.Context) error) error {
-	granted, err := pb.NewLeaseClient(s.etcd).LeaseLeases(ctx, &pb.LeaseLeasesRequest{})
+// extendLeasesWhile renews the leases of source in the store during run and once after it. So none expires in the store
+// before a deadline that etcd has confirmed since the cutover.
+func (s *session) extendLeasesWhile(ctx context.Context, source connection, run func(context.Context) error) error {
+	granted, err := pb.NewLeaseClient(source).LeaseLeases(ctx, &pb.LeaseLeasesRequest{})
 	if err != nil {
 		return err
 	}

@@ -73,8 +73,6 @@ type session struct {
 	compactRevision int64
 	// copiedLeases maps the id of a lease to the TTL that the store was last sent.
 	copiedLeases map[int64]int64
-	// overdueLeases are those that etcd has last reported as expired, which it cannot revoke while it is fenced.
-	overdueLeases []*migrationpb.Lease
 }
 
 func (s *session) getState() *migrationpb.State { return s.state.Load() }

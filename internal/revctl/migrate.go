@@ -16,6 +16,9 @@ import (
 const retireEtcdText = "Stop etcd, and follow \"Retire the old store\" in docs/migration.md, " +
 	"so that nothing starts it on outdated data.\n"
 
+// retryTimeoutFactor is the number of command timeouts for which a cutover or an abort repeats failed attempts.
+const retryTimeoutFactor = 4
+
 type migrationRecord struct {
 	IsCompleted bool `json:"is_completed"`
 }
@@ -89,15 +92,17 @@ func (a *app) configureMigrator(ctx context.Context, migrator *migrate.Migrator,
 	if len(endpoints) == 0 {
 		return errors.New("--from is empty, expected at least one HOST:PORT of etcd")
 	}
-	etcd, _, err := source.dialEndpoints(ctx, endpoints)
-	if err != nil {
-		return fmt.Errorf("cannot connect to --from %s: %w%s",
-			strings.Join(endpoints, ","), err, describeLoginError(err))
-	}
-	_ = etcd.Close() // It fails only if it is closed already.
+	migrator.RetryTimeout = retryTimeoutFactor * a.connection.requestTimeout
 	migrator.DialTimeout, migrator.RequestTimeout = a.connection.dialTimeout, a.connection.requestTimeout
 	migrator.StoreEndpoints, migrator.StoreTLS = a.connection.listEndpoints(), a.connection.tlsConfig
 	migrator.EtcdLogin, migrator.StoreLogin = source.login, a.connection.login
 	migrator.EtcdEndpoints, migrator.EtcdTLS = endpoints, source.tlsConfig
-	return nil
+	etcd, _, err := source.dialEndpoints(ctx, endpoints)
+	switch {
+	case err == nil:
+		return etcd.Close()
+	case migrator.IsEtcdLeaderlessAfterCutover(ctx):
+		return nil
+	}
+	return fmt.Errorf("cannot connect to --from %s: %w%s", strings.Join(endpoints, ","), err, describeLoginError(err))
 }

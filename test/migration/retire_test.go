@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
@@ -105,7 +106,7 @@ func TestRepeatedCutoverSkipsRemovedMembers(t *testing.T) {
 	}
 }
 
-func TestLeaseThatWasReportedMissingEndsAtCutover(t *testing.T) {
+func TestOverdueLeaseEndsAfterCutover(t *testing.T) {
 	f := newFixture(t, 1)
 	f.copyOnce()
 	lease := f.grantLease(3)
@@ -117,9 +118,45 @@ func TestLeaseThatWasReportedMissingEndsAtCutover(t *testing.T) {
 	}, clustertest.Timeout, pollInterval)
 	resume()
 	f.waitForSuccess(cutover)
-	require.NotContains(t, f.readState(f.store), "/lock")
-	_, err := f.store.KeepAliveOnce(f.ctx, lease)
-	require.ErrorIs(t, err, rpctypes.ErrLeaseNotFound)
+	require.Eventually(t, func() bool {
+		response, err := f.store.Get(f.ctx, "/lock")
+		return err == nil && response.Count == 0
+	}, clustertest.Timeout, pollInterval)
+}
+
+func TestCutoverEndsQuorumThroughOneAddressWhileAMemberIsDown(t *testing.T) {
+	f := newFixture(t, 3)
+	stopped := f.etcdCluster.GetMembers()[2]
+	stoppedStatus, err := stopped.GetStatus(f.ctx)
+	require.NoError(t, err)
+	require.NoError(t, stopped.Kill())
+	// The order of the list is that of the member ids, and so differs between runs.
+	f.etcdEndpoints = f.startEditingProxy(func(response proto.Message) {
+		if list, isList := response.(*pb.MemberListResponse); isList {
+			index := slices.IndexFunc(list.Members, func(m *pb.Member) bool { return m.ID == stoppedStatus.Header.MemberId })
+			if index >= 0 {
+				list.Members[0], list.Members[index] = list.Members[index], list.Members[0]
+			}
+		}
+	})
+	f.runCommand("cutover")
+	f.requireRetiredEtcd()
+}
+
+func TestCutoverFailsIfEtcdKeepsItsQuorum(t *testing.T) {
+	f := newFixture(t, 1)
+	f.killCutoverAt(pb.Cluster_MemberAdd_FullMethodName, 1)
+	endpoints := f.etcdEndpoints
+	f.etcdEndpoints = clustertest.StartProxy(f, endpoints, clustertest.ProxyHooks{BeforeCall: func(method string) error {
+		if method == pb.Cluster_MemberAdd_FullMethodName {
+			return rpctypes.ErrGRPCUnhealthy
+		}
+		return nil
+	}})
+	f.requireFailure("cutover", "etcd may still confirm renewals; stop etcd", "--command-timeout=3s")
+	f.etcdEndpoints = endpoints
+	f.runCommand("cutover")
+	f.requireRetiredEtcd()
 }
 
 func TestSourceWithAuthenticationIsRefusedWithoutLogin(t *testing.T) {

@@ -108,3 +108,21 @@ func TestSourceThatMembersCannotReachIsRefused(t *testing.T) {
 		f.commitOperations(f.store, clientv3.OpPut("/key", name))
 	}
 }
+
+func TestFollowRepeatsAStalledStream(t *testing.T) {
+	for name, method := range map[string]string{
+		"snapshot": pb.Maintenance_Snapshot_FullMethodName, "watch": pb.Watch_Watch_FullMethodName,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			f.commitOperations(f.etcd, clientv3.OpPut("/first", ""))
+			address, blocked, resume := f.startBlockingProxy(f.etcdEndpoints, method)
+			defer resume()
+			f.etcdEndpoints = address
+			follower := f.startCommand("follow", "--command-timeout=2s")
+			defer f.killProcess(follower)
+			<-blocked
+			f.waitForCopy()
+		})
+	}
+}
