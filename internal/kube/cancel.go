@@ -15,9 +15,13 @@ var (
 	fieldConditions          = Field{Name: "conditions"}
 )
 
-// requestFinalizers are added by the API server when it accepts a deletion.
+// barrierFinalizer keeps the API server from removing a Namespace whose spec.finalizers SetNamespaceBarrier has emptied.
+const barrierFinalizer = "rewind.revstore.io/cancel-deletion"
+
+// requestFinalizers exist only during a deletion. The API server adds all but the last when it accepts one.
 var requestFinalizers = []string{
 	metav1.FinalizerOrphanDependents, metav1.FinalizerDeleteDependents, "customresourcecleanup.apiextensions.k8s.io",
+	barrierFinalizer,
 }
 
 // internalFinalizers only delay a removal, and have no effect outside the store.
@@ -45,11 +49,12 @@ func IsCancelable(ref Ref, version *Entry) bool {
 // create the default ServiceAccount and kube-root-ca.crt.
 const PhaseRestoring corev1.NamespacePhase = "Restoring"
 
-// SuspendDeletion returns a terminating Namespace or CRD without its deletionTimestamp, so that its controller deletes
-// nothing more. It still IsTerminating. A CRD keeps the status with which the API server refuses new content, and a
-// Namespace gets phase.
-func SuspendDeletion(ref Ref, container *Object, phase corev1.NamespacePhase) ([]byte, error) {
-	suspended := OpenDocument(container)
+// SuspendDeletion returns the terminating Namespace or CRD live without its deletionTimestamp, so that its controller
+// begins no further pass over the content. It still IsTerminating. A CRD keeps the status with which the API server
+// refuses new content, and a Namespace gets phase. After SetNamespaceBarrier, it regains the spec.finalizers of
+// earlierVersions, whose elements may be nil.
+func SuspendDeletion(ref Ref, live *Entry, phase corev1.NamespacePhase, earlierVersions ...*Entry) ([]byte, error) {
+	suspended := OpenDocument(live.Object)
 	if suspended.Err != nil {
 		return nil, suspended.Err
 	}
@@ -58,7 +63,42 @@ func SuspendDeletion(ref Ref, container *Object, phase corev1.NamespacePhase) ([
 	if ref.Path == PathNamespaces {
 		suspended.setNamespacePhase(phase)
 	}
+	finalizers := live.Object.Metadata.GetFinalizers()
+	if index := slices.Index(finalizers, barrierFinalizer); index >= 0 {
+		suspended.setStrings(suspended.Metadata, FieldFinalizers, slices.Delete(slices.Clone(finalizers), index, index+1))
+		suspended.setNamespaceFinalizers(listNamespaceFinalizers(earlierVersions...))
+	}
 	return suspended.EncodeObject()
+}
+
+// IsSuspended reports whether the version is a result of SuspendDeletion.
+func (e *Entry) IsSuspended() bool {
+	return e.IsTerminating() && e.Object.Metadata.GetDeletionTimestamp() == nil
+}
+
+// SetNamespaceBarrier returns a version of the terminating Namespace live for which the namespace controller only sets
+// the phase to Terminating: it has a deletionTimestamp and no spec.finalizers. The controller never processes one
+// Namespace concurrently, so that write proves that its earlier passes have ended.
+func SetNamespaceBarrier(live *Entry) ([]byte, error) {
+	barrier := OpenDocument(live.Object)
+	if barrier.Err != nil {
+		return nil, barrier.Err
+	}
+	barrier.Metadata.SetField(fieldDeletionTimestamp,
+		[][]byte{barrier.EncodeValue(fieldDeletionTimestamp, new(metav1.Now()))})
+	if finalizers := live.Object.Metadata.GetFinalizers(); !slices.Contains(finalizers, barrierFinalizer) {
+		barrier.setStrings(barrier.Metadata, FieldFinalizers, append(slices.Clone(finalizers), barrierFinalizer))
+	}
+	barrier.setNamespaceFinalizers(nil)
+	barrier.setNamespacePhase(PhaseRestoring)
+	return barrier.EncodeObject()
+}
+
+// HasPassedBarrier reports whether the namespace controller has processed a result of SetNamespaceBarrier.
+func HasPassedBarrier(version *Entry) bool {
+	namespace := ConvertEntry[corev1.Namespace](version)
+	return slices.Contains(namespace.Finalizers, barrierFinalizer) && len(namespace.Spec.Finalizers) == 0 &&
+		namespace.Status.Phase == corev1.NamespaceTerminating
 }
 
 // CancelDeletion returns live without the marks of its deletion, and with the finalizers that it has lost since intact,
@@ -84,7 +124,9 @@ func CancelDeletion(ref Ref, live, intact *Entry) (*Entry, error) {
 	canceled.setStrings(canceled.Metadata, FieldFinalizers, names)
 	switch ref.Path {
 	case PathNamespaces:
-		canceled.activateNamespace(live, intact)
+		// Without spec.finalizers, the next deletion would leave the content behind.
+		canceled.setNamespaceFinalizers(listNamespaceFinalizers(intact, live))
+		canceled.setNamespacePhase(corev1.NamespaceActive)
 	case PathCRDs:
 		canceled.removeTerminatingCondition()
 	}
@@ -104,20 +146,23 @@ func (d *Document) setStrings(parent Message, f Field, texts []string) {
 	parent.SetField(f, values)
 }
 
-// activateNamespace also restores spec.finalizers, without which the next deletion would leave the content behind.
-func (d *Document) activateNamespace(live, intact *Entry) {
+// listNamespaceFinalizers returns the namespace controller's finalizer, and the other spec.finalizers of versions.
+func listNamespaceFinalizers(versions ...*Entry) []string {
 	names := []string{string(corev1.FinalizerKubernetes)}
-	for _, version := range []*Entry{intact, live} {
+	for _, version := range versions {
 		for _, name := range ConvertEntry[corev1.Namespace](version).Spec.Finalizers {
 			if !slices.Contains(names, string(name)) {
 				names = append(names, string(name))
 			}
 		}
 	}
+	return names
+}
+
+func (d *Document) setNamespaceFinalizers(names []string) {
 	spec := d.OpenMessage(d.Body, FieldSpec)
 	d.setStrings(spec, fieldNamespaceFinalizers, names)
 	d.SetMessage(d.Body, FieldSpec, spec)
-	d.setNamespacePhase(corev1.NamespaceActive)
 }
 
 // setNamespacePhase also removes the conditions, which all describe the deletion.

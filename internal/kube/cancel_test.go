@@ -50,6 +50,16 @@ func (f *fixture) planCancellation() *apply.Plan {
 	return f.makePlan(client.SelectKey(namespaceKey), cancelDeletion)
 }
 
+// suspendDeletions makes the first write of SuspendDeletions for request, and returns the plan that follows.
+func (f *fixture) suspendDeletions(key string, request kube.Request) *apply.Plan {
+	planned := f.makePlan(client.SelectKey(key), request)
+	writes, err := planned.ListSuspensionWrites(f.t.Context())
+	require.NoError(f.t, err)
+	_, err = f.client.ApplyRestore(f.t.Context(), planned.SourceRevision, writes)
+	require.NoError(f.t, err)
+	return f.makePlan(client.SelectKey(key), request)
+}
+
 var expectedCancellation = []string{"update namespace/shop", "update configmap/stuck", "create secret/password"}
 
 func TestCancellationKeepsFieldsThatChangedAfterThePlan(t *testing.T) {
@@ -68,12 +78,12 @@ func TestCancellationWritesNothingAfterTheDeletionHasFinished(t *testing.T) {
 	f := startFixture(t)
 	f.putStuckContent()
 	f.deleteStuckNamespace()
-	planned := f.planCancellation()
+	planned := f.suspendDeletions(namespaceKey, cancelDeletion)
 	require.Equal(t, expectedCancellation, listDecisions(planned))
 	f.deletePrefix(stuckKey)
 	require.ErrorIs(t, f.applyPlan(planned), client.ErrConflict)
 	require.Zero(t, f.countKeys(passwordKey))
-	require.NotNil(t, readObject[*corev1.Namespace](f, namespaceKey).DeletionTimestamp)
+	require.NotNil(t, readObject[*corev1.Namespace](f, namespaceKey).DeletionGracePeriodSeconds)
 }
 
 func TestCancellationOfDeletionThatBeganBeforeTheWindow(t *testing.T) {
@@ -86,7 +96,7 @@ func TestCancellationOfDeletionThatBeganBeforeTheWindow(t *testing.T) {
 
 	request := cancelDeletion
 	request.AllowUnchecked = true
-	planned := f.makePlan(client.SelectKey(namespaceKey), request)
+	planned := f.suspendDeletions(namespaceKey, request)
 	require.Equal(t, expectedCancellation[:2], listDecisions(planned))
 	require.NoError(t, f.applyPlan(planned))
 	require.Equal(t, []string{cleanupFinalizer}, readObject[*corev1.ConfigMap](f, stuckKey).Finalizers)
@@ -103,8 +113,7 @@ func TestCancellationTakesExpiredContentFromBackup(t *testing.T) {
 	f.purgeHistory(f.putValue("unrelated", ""))
 	planned := f.planCancellation()
 	require.Equal(t, expectedCancellation, listDecisions(planned))
-	require.NoError(t, planned.SuspendDeletions(t.Context()))
-	require.NoError(t, f.applyPlan(f.planCancellation()))
+	require.NoError(t, f.applyPlan(f.suspendDeletions(namespaceKey, cancelDeletion)))
 	require.EqualValues(t, 1, f.countKeys(passwordKey))
 }
 
@@ -168,7 +177,7 @@ func TestRestoreOfRevisionInsideCanceledDeletionPrunesNothing(t *testing.T) {
 	f := startFixture(t)
 	f.putStuckContent()
 	revision := f.deleteStuckNamespace()
-	require.NoError(t, f.applyPlan(f.planCancellation()))
+	require.NoError(t, f.applyPlan(f.suspendDeletions(namespaceKey, cancelDeletion)))
 	edited := newStuckConfigMap(cleanupFinalizer)
 	edited.Data = map[string]string{"size": "2"}
 	f.putObject(stuckKey, edited)

@@ -106,7 +106,7 @@ func (o *Object) IsTerminating() bool {
 func (o *Object) HasThirdPartyFinalizer() bool {
 	return o != nil && slices.ContainsFunc(o.Metadata.GetFinalizers(), func(name string) bool {
 		domain, _, _ := strings.Cut("."+name, "/")
-		return name != metav1.FinalizerDeleteDependents && name != metav1.FinalizerOrphanDependents &&
+		return !slices.Contains(requestFinalizers, name) &&
 			!strings.HasSuffix(domain, ".kubernetes.io") && !strings.HasSuffix(domain, ".k8s.io")
 	})
 }

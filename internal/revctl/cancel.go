@@ -80,7 +80,7 @@ func (a *app) suspendAndRestore(
 	approved *apply.Plan,
 ) error {
 	containers := approved.ListCanceledContainers()
-	a.printNote("Suspending the deletion, and waiting until nothing has been removed for %s.", apply.QuietPeriod)
+	a.printNote("Suspending the deletion, and waiting until its controller has stopped.")
 	err := approved.SuspendDeletions(ctx)
 	var planned *apply.Plan
 	if err == nil {
@@ -97,18 +97,18 @@ func (a *app) suspendAndRestore(
 	if !options.isApproved {
 		a.printNote("Controllers have changed the plan meanwhile.")
 	}
-	if err = a.restoreObjects(ctx, selected, options, planned); err == nil {
-		return nil
-	}
+	err = a.restoreObjects(ctx, selected, options, planned)
 	for _, step := range planned.ListCanceledContainers() {
 		if step.WrittenRevision != 0 {
-			// The remaining objects no longer count as deleted with it, so an undelete would omit them.
-			a.printNote("To recreate what is absent: revctl restore %s --revision %d",
+			// A later deletion is not cascaded, so an undelete would omit its object.
+			a.printNote("If an object of %[1]s is absent later: revctl restore %[1]s --revision %d",
 				step.Ref, step.Deleted.BaseRevision)
 			containers = slices.DeleteFunc(containers, func(other *plan.Step) bool { return other.Key == step.Key })
 		}
 	}
-	a.printSuspensionNote(containers)
+	if err != nil {
+		a.printSuspensionNote(containers)
+	}
 	return err
 }
 
@@ -121,7 +121,7 @@ func listDecisions(planned *apply.Plan) []*plan.Step {
 
 func (a *app) printSuspensionNote(containers []*plan.Step) {
 	for _, step := range containers {
-		a.printNote("The deletion of %[1]s may be suspended: it then loses nothing more, and is not active. "+
+		a.printNote("The deletion of %[1]s may be suspended: it then neither proceeds nor is canceled. "+
 			"The same command continues, and \"kubectl delete %[1]s\" resumes the deletion.", step.Ref)
 	}
 }

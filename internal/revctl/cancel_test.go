@@ -26,6 +26,12 @@ func (term *terminal) putFinalizedConfigMap(name string, deletionTimestamp *meta
 // startWithStuckNamespace deletes a Namespace in which the ConfigMap "gone" is finalized, "stuck" is terminating, and
 // "intact" has not been reached.
 func startWithStuckNamespace(t *testing.T) *terminal {
+	return startWithStalledPass(t, func(*terminal) {})
+}
+
+// startWithStalledPass is startWithStuckNamespace with a pass of the namespace controller that makes no progress for as
+// long as revctl only waits. finishPass is its remainder.
+func startWithStalledPass(t *testing.T, finishPass func(*terminal)) *terminal {
 	term, deletionTimestamp := startTerminal(t, localcluster.Config{}), new(metav1.Unix(1, 0))
 	term.putNamespace("shop", "shop")
 	term.putConfigMap("shop/intact", "", "")
@@ -38,6 +44,8 @@ func startWithStuckNamespace(t *testing.T) *terminal {
 	term.putFinalizedConfigMap("gone", deletionTimestamp)
 	term.putFinalizedConfigMap("stuck", deletionTimestamp)
 	term.deletePrefix("/registry/configmaps/shop/gone")
+	kubetest.StartNamespaceController(t, term.client, "/registry/namespaces/shop",
+		sync.OnceFunc(func() { finishPass(term) }))
 	return term
 }
 
@@ -82,8 +90,12 @@ func TestNamespaceAdmitsObjectsBeforeItBecomesActive(t *testing.T) {
 	term := startWithStuckNamespace(t)
 	var report struct{ Revisions []int64 }
 	term.decodeOutput(&report, cancelCommand+" --yes")
-	for offset, expectedPhase := range []string{"Active", "Restoring", "Terminating"} {
-		output := term.requireSuccess("get namespace/shop --revision %d", report.Revisions[0]-int64(offset))
+	// The Namespace is written after its content.
+	first, last := report.Revisions[0], report.Revisions[len(report.Revisions)-1]
+	for revision, expectedPhase := range map[int64]string{
+		last: "Active", last - 1: "Restoring", first - 1: "Restoring", first - 2: "Terminating",
+	} {
+		output := term.requireSuccess("get namespace/shop --revision %d", revision)
 		require.Contains(t, output, "phase: "+expectedPhase)
 		require.NotContains(t, output, "deletionTimestamp")
 	}
@@ -106,4 +118,13 @@ func TestCancellationAsksAgainIfMoreWasDeleted(t *testing.T) {
 	require.Contains(t, term.requireSuccess(cancelCommand+" --yes"), "Applied 4 changes")
 	require.Len(t, term.listValues("/registry/configmaps/"), 3)
 	require.Nil(t, term.readNamespace().DeletionGracePeriodSeconds)
+}
+
+func TestCancellationWaitsForStalledPass(t *testing.T) {
+	term := startWithStalledPass(t, func(term *terminal) { term.deletePrefix("/registry/configmaps/shop/intact") })
+	require.Contains(t, term.requireSuccess(cancelCommand+" --yes"), "Applied 4 changes")
+	require.Len(t, term.listValues("/registry/configmaps/"), 3)
+	namespace := term.readNamespace()
+	require.Empty(t, namespace.Finalizers)
+	require.Equal(t, []corev1.FinalizerName{corev1.FinalizerKubernetes}, namespace.Spec.Finalizers)
 }

@@ -64,7 +64,8 @@ func (p *Progress) addBatch(batch []*plan.Step, response *historypb.RestoreRespo
 
 // Apply makes all of the plan's writes or none, each in its own revision, and then calls reportProgress. It fails with
 // client.ErrConflict if an object has changed, in more than what controllers maintain, since it was planned. A
-// workload with NeedsDelay, and what follows it, is written separately. So is each step with an UndeleteGuard, last.
+// workload with NeedsDelay, and what follows it, is written separately. So is each step with an UndeleteGuard.
+// ListCanceledContainers must be suspended, and are written last, if their content has survived.
 func (p *Plan) Apply(ctx context.Context, reportProgress func(Progress)) error {
 	return p.applySteps(ctx, true, reportProgress)
 }
@@ -94,15 +95,16 @@ func (p *Plan) applySteps(ctx context.Context, isAtomic bool, reportProgress fun
 		})
 	}
 	var steps, undeletes []*plan.Step
+	p.suspendedContainers = p.ListCanceledContainers()
 	for _, step := range p.ListSteps(kube.Action.IsWrite) {
-		if step.UndeleteGuard == 0 {
-			steps = append(steps, step)
-		} else {
+		if step.UndeleteGuard != 0 {
 			undeletes = append(undeletes, step)
+		} else if !step.CancelsDeletion || !step.Ref.HasContent() {
+			steps = append(steps, step)
 		}
 	}
 	delayIndex := slices.IndexFunc(steps, func(step *plan.Step) bool { return step.IsDelayed })
-	progress := Progress{TotalCount: len(steps) + len(undeletes)}
+	progress := Progress{TotalCount: len(steps) + len(undeletes) + len(p.suspendedContainers)}
 	for writtenCount := 0; writtenCount < len(steps); {
 		batch := steps[writtenCount:]
 		if writtenCount < delayIndex {
@@ -143,10 +145,25 @@ func (p *Plan) applySteps(ctx context.Context, isAtomic bool, reportProgress fun
 		progress.addBatch([]*plan.Step{step}, response)
 		reportProgress(progress)
 	}
-	return p.attachDependents(ctx, steps, func(response *historypb.RestoreResponse) {
-		progress.Response, progress.IsAttachment = response, true
-		reportProgress(progress)
+	err := p.attachDependents(ctx, steps, func(response *historypb.RestoreResponse) {
+		reportProgress(Progress{progress.WrittenCount, progress.TotalCount, response, true})
 	})
+	if err != nil || len(p.suspendedContainers) == 0 {
+		return err
+	}
+	if err := p.verifySuspendedContent(ctx); err != nil {
+		return err
+	}
+	for len(p.suspendedContainers) > 0 {
+		batchLength, response, err := p.applyBatch(ctx, p.suspendedContainers, false)
+		if err != nil {
+			return err
+		}
+		progress.addBatch(p.suspendedContainers[:batchLength], response)
+		p.suspendedContainers = p.suspendedContainers[batchLength:]
+		reportProgress(progress)
+	}
+	return nil
 }
 
 // countFittingSteps returns the length of the longest prefix of steps that fits one restore of maxRequestBytes.
@@ -238,14 +255,28 @@ func recordWrites(batch []*plan.Step, response *historypb.RestoreResponse) {
 	}
 }
 
+func copySteps(steps []*plan.Step) []*plan.Step {
+	copies := make([]*plan.Step, len(steps))
+	for index, step := range steps {
+		copies[index] = new(*step)
+	}
+	return copies
+}
+
 // prepareWrites evaluates the steps again, because the operator may have read the plan for minutes while controllers
 // updated statuses. The outcome must be the one that the operator confirmed.
 func (p *Plan) prepareWrites(ctx context.Context, batch []*plan.Step) ([]*historypb.RestoreWrite, error) {
-	current := make([]*plan.Step, len(batch))
-	for index, step := range batch {
-		current[index] = new(*step)
+	// The content of a suspended container is evaluated as if that were written too.
+	current, containers := copySteps(batch), copySteps(p.suspendedContainers)
+	evaluated := slices.Concat(current, containers)
+	if len(containers) > 0 && batch[0] == p.suspendedContainers[0] {
+		evaluated = containers
+		current = containers[:len(batch)]
 	}
-	if err := p.evaluateSteps(ctx, current); err != nil {
+	if err := p.evaluateSteps(ctx, evaluated); err != nil {
+		return nil, err
+	}
+	if err := checkSuspensions(containers); err != nil {
 		return nil, err
 	}
 	if err := p.reserveQuotas(ctx, current); err != nil {

@@ -31,6 +31,11 @@ const (
 
 var errBarrierTimeout = errors.New("the garbage collector has not deleted")
 
+// getServerLeasePrefix returns the common prefix of the keys of the API servers' Leases.
+func getServerLeasePrefix(prefix string) string {
+	return kube.Ref{Prefix: prefix, Path: kube.PathLeases, Namespace: metav1.NamespaceSystem, Name: "apiserver-"}.GetKey()
+}
+
 // waitForDefinitions returns when an API server has seen each AwaitedDefinition of steps, or when none renews its
 // Lease: one that starts reads the CRDs before it answers for them. The InformerDelay that follows covers the other API
 // servers.
@@ -39,14 +44,8 @@ func (p *Plan) waitForDefinitions(ctx context.Context, steps []*plan.Step) error
 	leaseRevision, renewalTime := int64(0), startTime
 	for _, step := range steps {
 		for definition := step.AwaitedDefinition; !isSeen[definition]; {
-			leases := kube.Ref{
-				Prefix:    definition.Ref.Prefix,
-				Path:      kube.PathLeases,
-				Namespace: metav1.NamespaceSystem,
-				Name:      "apiserver-",
-			}
 			found, err := p.store.ReadKeys(ctx, clientv3.OpGet(definition.Key),
-				clientv3.OpGet(leases.GetKey(), clientv3.WithLastRev()...))
+				clientv3.OpGet(getServerLeasePrefix(definition.Ref.Prefix), clientv3.WithLastRev()...))
 			if err != nil {
 				return err
 			}

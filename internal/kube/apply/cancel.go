@@ -1,14 +1,12 @@
 package apply
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	corev1 "k8s.io/api/core/v1"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
@@ -16,10 +14,6 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kube/kinds"
 	"github.com/voskar-cloud/revstore/internal/kube/plan"
 )
-
-// QuietPeriod is the time without a removal after which the controller of a suspended Namespace or CRD counts as
-// stopped. It reads the object before each pass over the content, and does not record the end of a pass.
-const QuietPeriod = 3 * time.Second
 
 func (e *evaluation) evaluateCancellation(ctx context.Context, step *plan.Step) {
 	e.EvaluateCancellation(ctx, step)
@@ -41,109 +35,134 @@ func (p *Plan) ListCanceledContainers() []*plan.Step {
 	return slices.DeleteFunc(p.ListCancellations(), func(step *plan.Step) bool { return !step.Ref.HasContent() })
 }
 
-// ListSuspensionWrites returns the guarded writes that suspend the deletions of containers, which are among
-// ListCanceledContainers, and give each Namespace phase. It executes none.
-func (p *Plan) ListSuspensionWrites(
-	ctx context.Context,
-	containers []*plan.Step,
-	phase corev1.NamespacePhase,
-) (writes []*historypb.RestoreWrite, err error) {
-	// The steps keep the live versions with which they were planned.
-	containers = slices.Clone(containers)
-	for index, step := range containers {
-		containers[index] = new(*step)
-	}
-	if err := p.readLiveVersions(ctx, containers); err != nil {
-		return nil, err
-	}
+// checkSuspensions fails unless the live version of each of containers is suspended.
+func checkSuspensions(containers []*plan.Step) error {
 	for _, step := range containers {
-		if step.Live.GetUID() != step.SourceUID || !step.Live.IsTerminating() {
-			continue // The next evaluation has its new state.
-		}
-		value, err := kube.SuspendDeletion(step.Ref, step.Live.Object, phase)
-		if err == nil && bytes.Equal(value, step.Live.Object.Value) {
-			continue
-		} else if err == nil {
-			value, err = p.store.EncryptValue(ctx, step.Key, value)
-		}
-		if err != nil {
-			return nil, err
-		}
-		writes = append(writes, &historypb.RestoreWrite{
-			Key: []byte(step.Key), ExpectedModRevision: step.Live.ModRevision,
-			Action: &historypb.RestoreWrite_Value{Value: value},
-		})
-	}
-	return writes, nil
-}
-
-func (p *Plan) writeSuspensions(ctx context.Context, containers []*plan.Step, phase corev1.NamespacePhase) error {
-	for attempt := 1; ; attempt++ {
-		writes, err := p.ListSuspensionWrites(ctx, containers, phase)
-		if err == nil && len(writes) > 0 {
-			_, err = p.store.Client.ApplyRestore(ctx, p.SourceRevision, writes)
-		}
-		if !errors.Is(err, client.ErrConflict) || attempt == maxAttempts {
-			return err
+		if !step.Live.IsSuspended() {
+			return fmt.Errorf("%w: the deletion of %s is not suspended", client.ErrConflict, step.Ref)
 		}
 	}
-}
-
-// SuspendDeletions stops the controllers that delete the content of ListCanceledContainers, and returns when they have
-// removed nothing for QuietPeriod. The API server still refuses new content, so no controller replaces what is absent.
-// The caller then makes a new plan.
-func (p *Plan) SuspendDeletions(ctx context.Context) error {
-	if err := p.writeSuspensions(ctx, p.ListCanceledContainers(), corev1.NamespaceTerminating); err != nil {
-		return err
-	}
-	return p.waitForQuietPeriod(ctx)
+	return nil
 }
 
 // admitContent makes the API servers accept new objects in the suspended Namespaces, before any controller needs one.
 // Admission reads the phase from a cache, and controllers do not retry a creation that it refuses.
 func (p *Plan) admitContent(ctx context.Context) error {
-	namespaces := slices.DeleteFunc(p.ListCanceledContainers(), func(step *plan.Step) bool {
-		return step.Ref.Path != kube.PathNamespaces ||
-			step.Deleted.GetLastVersion().Object.Metadata.GetDeletionTimestamp() != nil
-	})
-	if len(namespaces) == 0 {
-		return nil
+	containers := p.ListCanceledContainers()
+	namespaces := filterByPath(containers, kube.PathNamespaces)
+	if err := checkSuspensions(containers); err != nil || len(namespaces) == 0 {
+		return err
 	}
-	if err := p.writeSuspensions(ctx, namespaces, kube.PhaseRestoring); err != nil {
+	err := p.editContainers(ctx, namespaces, func(step *plan.Step) ([]byte, error) {
+		if err := checkSuspensions([]*plan.Step{step}); err != nil {
+			return nil, err
+		}
+		return newSuspension(kube.PhaseRestoring)(step)
+	})
+	if err != nil {
 		return err
 	}
 	return waitForDuration(ctx, kinds.InformerDelay)
 }
 
-func (p *Plan) waitForQuietPeriod(ctx context.Context) error {
-	for startTime := time.Now(); ; {
-		revision, err := p.store.ReadCurrentRevision(ctx)
-		if err == nil {
-			err = waitForDuration(ctx, QuietPeriod)
-		}
-		if err != nil {
+// verifySuspendedContent fails unless the kept and the written objects survive, once the plan has written all but
+// ListCanceledContainers. A deletion that it finds is cascaded, so a new plan for the request reverses it.
+func (p *Plan) verifySuspendedContent(ctx context.Context) error {
+	if definitions := filterByPath(p.ListCanceledContainers(), kube.PathCRDs); len(definitions) > 0 {
+		if err := p.waitForAPIServers(ctx, definitions[0].Ref); err != nil {
 			return err
-		}
-		key, err := p.findRemovedContent(ctx, revision+1)
-		if err != nil || key == "" {
-			return err
-		}
-		if time.Since(startTime) > barrierTimeout {
-			return fmt.Errorf("objects such as %s are still being deleted after %s", key, barrierTimeout)
 		}
 	}
+	if err := waitForDuration(ctx, kinds.InformerDelay); err != nil {
+		return err
+	}
+	findings, err := p.Verify(ctx)
+	findings = slices.DeleteFunc(findings, func(finding Finding) bool { return !finding.IsDeleted })
+	if err == nil && len(findings) > 0 {
+		return fmt.Errorf("%s and %d more objects were deleted after the plan was made; if that recurs, restart the "+
+			"controller that deletes them, or exclude them", findings[0].Step.Ref, len(findings)-1)
+	}
+	return err
 }
 
-// findRemovedContent returns a key in ListCanceledContainers that was removed from minRevision on, or "". It ignores
-// Pods, which their kubelets remove.
-func (p *Plan) findRemovedContent(ctx context.Context, minRevision int64) (string, error) {
-	for _, step := range p.ListCanceledContainers() {
-		options := client.ListOptions{MinRevision: minRevision, DeletionsOnly: true}
-		for version, err := range p.store.ListVersions(ctx, step.Ref.GetContent(), options) {
-			if key := string(version.GetKey()); err != nil || kube.ParseKey(step.Ref.Prefix, key).Path != kube.PathPods {
-				return key, err
+// waitForAPIServers returns when each API server has renewed its Lease. Each of them deletes the objects of definition
+// on its own, and records no end of that pass. One that runs marks a kept object at once, unlike one that is paused.
+func (p *Plan) waitForAPIServers(ctx context.Context, definition kube.Ref) error {
+	revision, err := p.store.ReadCurrentRevision(ctx)
+	for startTime := time.Now(); err == nil; err = waitForDuration(ctx, barrierPollInterval) {
+		var staleKey string
+		err := p.store.ScanPrefix(ctx, getServerLeasePrefix(definition.Prefix), func(lease *mvccpb.KeyValue) {
+			if lease.ModRevision <= revision {
+				staleKey = string(lease.Key)
+			}
+		})
+		isExpired := time.Since(startTime) > serverRenewalTimeout
+		if err != nil || staleKey == "" || isExpired && p.request.AllowUnchecked {
+			return err
+		} else if isExpired {
+			return fmt.Errorf("an API server has not renewed %s within %s, so it may still be deleting the objects of "+
+				"%s; restart it and repeat the command or, if it is not running, give --allow-unchecked",
+				staleKey, serverRenewalTimeout, definition)
+		}
+	}
+	return err
+}
+
+// contentDeletion is a write that has marked or removed intact.
+type contentDeletion struct {
+	ref    kube.Ref
+	intact *kube.Entry
+	// isInNamespace is true if the canceled container of the object is a Namespace.
+	isInNamespace bool
+}
+
+// listContentDeletions returns the deletions that began in ListCanceledContainers from minRevision on.
+func (p *Plan) listContentDeletions(ctx context.Context, minRevision int64) (deletions []contentDeletion, err error) {
+	options := client.ListOptions{MinRevision: minRevision, WithValues: true, WithPrevious: true}
+	for _, container := range p.ListCanceledContainers() {
+		for version, err := range p.store.ListVersions(ctx, container.Ref.GetContent(), options) {
+			if err != nil {
+				return nil, err
+			}
+			decodeValue := func(value []byte) *kube.Entry {
+				return p.store.NewEntry(ctx, &mvccpb.KeyValue{Key: version.GetKey(), Value: value})
+			}
+			if version.GetPreviousRevision() == 0 || version.GetRestoredFrom() != 0 ||
+				version.GetOperation() != historypb.Operation_OPERATION_DELETE && !decodeValue(version.GetValue()).IsTerminating() {
+				continue
+			}
+			if previous := decodeValue(version.GetPreviousValue()); !previous.IsTerminating() {
+				ref := p.store.IdentifyKey(string(version.GetKey()), previous.Object)
+				if ref != container.Ref {
+					deletions = append(deletions, contentDeletion{ref, previous, container.Ref.Path == kube.PathNamespaces})
+				}
 			}
 		}
 	}
-	return "", nil
+	return deletions, nil
+}
+
+// listLostContent returns a step for each object of ListCanceledContainers that the plan has left as it was, and whose
+// deletion has begun since the scan.
+func (p *Plan) listLostContent(ctx context.Context) (lost []*plan.Step, err error) {
+	deletions, err := p.listContentDeletions(ctx, p.scanRevision+1)
+	if err != nil || len(deletions) == 0 {
+		return nil, err
+	}
+	stepsByKey := plan.IndexSteps(p.Steps)
+	for _, deletion := range deletions {
+		key := string(deletion.intact.Key)
+		// Controllers replace Pods and Events in a Namespace at any time.
+		isReplaceable := deletion.isInNamespace && kube.FindEntryExclusion(deletion.ref, deletion.intact) != ""
+		if step := stepsByKey[key]; !isReplaceable && !p.request.Filter.MatchesExclusion(key) && !isVerifiable(step) {
+			lost = append(lost, &plan.Step{Key: key, Ref: deletion.ref})
+		}
+	}
+	// An object that a controller has created since the scan is no content that the plan keeps.
+	err = readSteps(ctx, p.store, lost, func(*plan.Step) int64 { return p.scanRevision },
+		func(ctx context.Context, step *plan.Step, kept *mvccpb.KeyValue, err error) error {
+			step.Source = p.store.NewEntry(ctx, kept)
+			return err
+		})
+	return slices.DeleteFunc(lost, func(step *plan.Step) bool { return step.Source == nil }), err
 }

@@ -41,6 +41,8 @@ type Plan struct {
 	store   *scan.Store
 	request kube.Request
 	getTime func() time.Time
+	// scanRevision is the revision of the history on which the plan is based.
+	scanRevision int64
 	// sendsSources is set once a source has left the window, so that the server can no longer copy it.
 	sendsSources bool
 	// dependents is nil unless the plan may prune an object.
@@ -55,6 +57,8 @@ type Plan struct {
 	plannedServices map[string]bool
 	// overwritten holds the steps with Overwrites that have a source, by key.
 	overwritten map[string]*plan.Step
+	// suspendedContainers are those of ListCanceledContainers that Apply has yet to write.
+	suspendedContainers []*plan.Step
 	// canceledKeys holds the keys of the steps with CancelsDeletion.
 	canceledKeys map[string]bool
 	// prunedOwners holds the keys that releasePrunedOwners has found.
@@ -97,6 +101,7 @@ func PlanRestore(
 	if err != nil {
 		return nil, err
 	}
+	p.scanRevision = history.Revision
 	planned := plan.MakePlan(history, request, adapters, getTime())
 	steps := planned.Steps
 	if err := p.checkSteps(ctx, store, steps); err != nil {

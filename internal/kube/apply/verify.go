@@ -19,10 +19,15 @@ type Finding struct {
 	Change    kube.Change
 }
 
-// Verify reads the objects that Apply wrote again, and reports those that were deleted or modified.
+// isVerifiable reports whether step, which may be nil, has written an object that must survive.
+func isVerifiable(step *plan.Step) bool {
+	return step != nil && step.WrittenRevision != 0 && step.Source != nil && !step.IsOptional
+}
+
+// Verify reads the objects that Apply wrote again, and reports those that were deleted or modified. It also reports the
+// deleted content of ListCanceledContainers.
 func (p *Plan) Verify(ctx context.Context) ([]Finding, error) {
-	steps := slices.DeleteFunc(slices.Clone(p.Steps),
-		func(step *plan.Step) bool { return step.WrittenRevision == 0 || step.Source == nil || step.IsOptional })
+	steps := slices.DeleteFunc(slices.Clone(p.Steps), func(step *plan.Step) bool { return !isVerifiable(step) })
 	err := p.readLiveVersions(ctx, steps)
 	if err != nil {
 		return nil, err
@@ -37,7 +42,11 @@ func (p *Plan) Verify(ctx context.Context) ([]Finding, error) {
 				Finding{Step: step, Change: kube.DescribeChange(step.Source.Object, live.Object)})
 		}
 	}
-	return findings, nil
+	lost, err := p.listLostContent(ctx)
+	for _, step := range lost {
+		findings = append(findings, Finding{Step: step, IsDeleted: true})
+	}
+	return findings, err
 }
 
 // StaleSelectorObject is an object that a controller wrote for a selector after a restore had removed that selector.

@@ -3,6 +3,8 @@ package plan
 import (
 	"slices"
 
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/graph"
 )
@@ -83,5 +85,28 @@ func (p *Planner) refuseUnknownCascades() {
 			continue
 		}
 		step.IsFinal = true
+	}
+}
+
+// refuseRunningCollections makes a conflict of each cancellation whose dependents the garbage collector has yet to
+// delete or orphan. Its requests in flight would succeed after the cancellation, and no longer count as cascaded.
+func (p *Planner) refuseRunningCollections() {
+	for _, step := range p.listSteps() {
+		if !step.CancelsDeletion || step.IsFinal {
+			continue
+		}
+		finalizers := step.Deleted.GetLastVersion().Object.Metadata.GetFinalizers()
+		isOrphaning := slices.Contains(finalizers, metav1.FinalizerOrphanDependents)
+		if !isOrphaning && !slices.Contains(finalizers, metav1.FinalizerDeleteDependents) {
+			continue
+		}
+		for _, dependent := range p.Graph.ListLiveDependents(step.Deleted) {
+			// The garbage collector cannot resolve the namespaced owner of a cluster-scoped object.
+			if (isOrphaning || dependent.DeletionRevision == 0) && (step.Ref.Namespace == "" || dependent.Ref.Namespace != "") {
+				step.SetFinalAction(kube.ActionConflict, "the garbage collector has yet to process its dependent %s; "+
+					"repeat the command when it has, or remove that owner reference", dependent.Ref)
+				break
+			}
+		}
 	}
 }

@@ -115,6 +115,7 @@ func MakePlan(g *graph.Graph, request kube.Request, adapters Adapters, now time.
 	}
 	p.refuseOwnershipCycles()
 	p.refuseUnknownCascades()
+	p.refuseRunningCollections()
 	p.addUnreadableChildren()
 	p.addLiveDependents()
 	for _, step := range p.listSteps() {

@@ -10,8 +10,6 @@ import (
 	"strings"
 	"time"
 
-	corev1 "k8s.io/api/core/v1"
-
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
@@ -50,7 +48,7 @@ func PlanRewind(history []model.Version, request model.Request, now time.Time) (
 	if len(result.Choices)+len(result.Conflicts) > 0 {
 		return result, nil
 	}
-	suspensions, err := plan.ListSuspensionWrites(ctx, plan.ListCanceledContainers(), corev1.NamespaceTerminating)
+	suspensions, err := plan.ListSuspensionWrites(ctx)
 	if err != nil {
 		return result, err
 	}

@@ -1,0 +1,145 @@
+package kube_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	appsv1 "k8s.io/api/apps/v1"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+)
+
+const (
+	keptKey             = "/registry/configmaps/shop/kept"
+	bucketDefinitionKey = "/registry/apiextensions.k8s.io/customresourcedefinitions/buckets.example.com"
+	bucketKey           = "/registry/example.com/buckets/shop/images"
+	deletionMark        = `"deletionTimestamp": "2000-01-01T00:00:00Z",`
+)
+
+func (f *fixture) putBucketDefinition(mark, conversionStrategy string) {
+	f.putValue(bucketDefinitionKey, fmt.Sprintf(`{"apiVersion": "apiextensions.k8s.io/v1beta1",
+		"kind": "CustomResourceDefinition", "metadata": {%s "name": "buckets.example.com", "uid": "uid-buckets"},
+		"spec": {"group": "example.com", "scope": "Namespaced", "names": {"kind": "Bucket", "plural": "buckets"},
+			"versions": [{"name": "v1", "storage": true}, {"name": "v0"}], "conversion": {"strategy": %q}},
+		"status": {"storedVersions": ["v0", "v1"]}}`, mark, conversionStrategy))
+}
+
+func (f *fixture) putBucket(mark string) {
+	f.putValue(bucketKey, fmt.Sprintf(`{"apiVersion": "example.com/v1", "kind": "Bucket", "metadata": {%s
+		"name": "images", "namespace": "shop", "uid": "uid-images", "finalizers": ["example.com/drop"]}}`, mark))
+}
+
+func (f *fixture) deleteStuckDefinition(conversionStrategy string) {
+	f.putBucketDefinition("", conversionStrategy)
+	f.putBucket("")
+	f.putBucketDefinition(deletionMark, conversionStrategy)
+	f.putBucket(deletionMark)
+}
+
+func (f *fixture) isTerminating(key string) bool {
+	return decodeObject(f.t, key, f.getValue(key)).IsTerminating()
+}
+
+func TestCancellationNeedsSuspendedContainer(t *testing.T) {
+	f := startFixture(t)
+	f.putStuckContent()
+	f.deleteStuckNamespace()
+	require.ErrorContains(t, f.applyPlan(f.planCancellation()), "is not suspended")
+
+	planned := f.suspendDeletions(namespaceKey, cancelDeletion)
+	f.putTerminating(namespaceKey, newNamespace())
+	require.ErrorContains(t, f.applyPlan(planned), "is not suspended")
+	require.Zero(t, f.countKeys(passwordKey))
+}
+
+func TestLateDeletionLeavesContainerSuspendedUntilRepetition(t *testing.T) {
+	for name, test := range map[string]struct {
+		containerKey, lostKey string
+		deleteObject          func(*fixture)
+	}{
+		"KeptObject":      {namespaceKey, keptKey, func(f *fixture) { f.deletePrefix(keptKey) }},
+		"RecreatedObject": {namespaceKey, passwordKey, func(f *fixture) { f.deletePrefix(passwordKey) }},
+		"MarkedResource":  {bucketDefinitionKey, bucketKey, func(f *fixture) { f.putBucket(deletionMark) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			if test.containerKey == namespaceKey {
+				f.putObject(keptKey, &corev1.ConfigMap{ObjectMeta: kubetest.NewMetadata("kept")})
+				f.putStuckContent()
+				f.deleteStuckNamespace()
+			} else {
+				f.deleteStuckDefinition("None")
+			}
+			planned := f.suspendDeletions(test.containerKey, cancelDeletion)
+			err := planned.Apply(t.Context(), func(apply.Progress) { test.deleteObject(f) })
+			require.ErrorContains(t, err, "deleted after the plan was made")
+			require.True(t, f.isTerminating(test.containerKey))
+
+			require.NoError(t, f.applyPlan(f.makePlan(client.SelectKey(test.containerKey), cancelDeletion)))
+			require.False(t, f.isTerminating(test.containerKey))
+			require.False(t, f.isTerminating(test.lostKey))
+		})
+	}
+}
+
+func TestInterruptedWaitForNamespaceControllerLeavesResumableDeletion(t *testing.T) {
+	f := startFixture(t)
+	f.putStuckContent()
+	f.deleteStuckNamespace()
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	// The stalled pass outlasts the command.
+	kubetest.StartNamespaceController(t, f.client.Client, namespaceKey, func() {
+		interrupt()
+		<-t.Context().Done()
+	})
+	require.ErrorIs(t, f.planCancellation().SuspendDeletions(ctx), context.Canceled)
+	suspended := readObject[*corev1.Namespace](f, namespaceKey)
+	require.Nil(t, suspended.DeletionTimestamp)
+	require.Empty(t, suspended.Finalizers)
+	require.Equal(t, []corev1.FinalizerName{corev1.FinalizerKubernetes}, suspended.Spec.Finalizers)
+	require.Equal(t, corev1.NamespaceTerminating, suspended.Status.Phase)
+}
+
+func TestDefinitionWithConversionWebhookNeedsRestartedAPIServers(t *testing.T) {
+	f := startFixture(t)
+	f.deleteStuckDefinition(kube.ConversionWebhook)
+	planned := f.makePlan(client.SelectKey(bucketDefinitionKey), cancelDeletion)
+	require.ErrorContains(t, planned.SuspendDeletions(t.Context()), "restart every API server")
+	require.Nil(t, decodeObject(t, bucketDefinitionKey, f.getValue(bucketDefinitionKey)).Metadata.GetDeletionTimestamp())
+}
+
+func TestDefinitionStaysSuspendedWhileAPIServerIsPaused(t *testing.T) {
+	f := startFixture(t)
+	f.putValue("/registry/leases/kube-system/apiserver-paused", "")
+	f.deleteStuckDefinition("None")
+	planned := f.suspendDeletions(bucketDefinitionKey, cancelDeletion)
+	require.ErrorContains(t, f.applyPlan(planned), "has not renewed /registry/leases/kube-system/apiserver-paused")
+	require.True(t, f.isTerminating(bucketDefinitionKey))
+}
+
+func TestCancellationWaitsForGarbageCollector(t *testing.T) {
+	for _, finalizer := range []string{metav1.FinalizerDeleteDependents, metav1.FinalizerOrphanDependents} {
+		t.Run(finalizer, func(t *testing.T) {
+			f := startFixture(t)
+			owner := newDeployment("web:1", 1)
+			dependent := &corev1.Secret{ObjectMeta: kubetest.NewMetadata("password")}
+			dependent.OwnerReferences = []metav1.OwnerReference{
+				*metav1.NewControllerRef(owner, appsv1.SchemeGroupVersion.WithKind("Deployment")),
+			}
+			f.putObject(deploymentKey, owner)
+			f.putObject(passwordKey, dependent)
+			owner.Finalizers = []string{finalizer}
+			f.putTerminating(deploymentKey, owner)
+			requireDecision(t, f.makePlan(client.SelectKey(deploymentKey), cancelDeletion), kube.ActionConflict,
+				"has yet to process its dependent secret/password")
+		})
+	}
+}
