@@ -75,6 +75,13 @@ func (f *Filter) MatchesExclusion(key string) bool {
 		})
 }
 
+// ProtectsVersion reports whether an exclusion or a negative term of Labels names the object of version.
+func (f *Filter) ProtectsVersion(version *Entry) bool {
+	var match LabelMatch
+	match.AddVersion(f, Selection{}, version)
+	return match.isRejected || f.MatchesExclusion(string(version.Key))
+}
+
 // LabelMatch accumulates the result of Filter.Labels over the versions of one object.
 type LabelMatch struct{ isMatched, isRejected, IsUnreadable bool }
 

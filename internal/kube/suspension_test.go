@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
@@ -130,12 +129,8 @@ func TestCancellationWaitsForGarbageCollector(t *testing.T) {
 		t.Run(finalizer, func(t *testing.T) {
 			f := startFixture(t)
 			owner := newDeployment("web:1", 1)
-			dependent := &corev1.Secret{ObjectMeta: kubetest.NewMetadata("password")}
-			dependent.OwnerReferences = []metav1.OwnerReference{
-				*metav1.NewControllerRef(owner, appsv1.SchemeGroupVersion.WithKind("Deployment")),
-			}
 			f.putObject(deploymentKey, owner)
-			f.putObject(passwordKey, dependent)
+			f.putObject(passwordKey, &corev1.Secret{ObjectMeta: newControlledMetadata("password")})
 			owner.Finalizers = []string{finalizer}
 			f.putTerminating(deploymentKey, owner)
 			requireDecision(t, f.makePlan(client.SelectKey(deploymentKey), cancelDeletion), kube.ActionConflict,

@@ -358,7 +358,8 @@ func testEncryptedValue(o *operator) {
 
 	o.runScript("kubectl delete namespace $NS")
 	o.requireFailure("revctl undelete namespace/$NS --yes", "--skip-conflicts")
-	o.runScript("revctl undelete namespace/$NS --yes --raw")
+	o.runScript("revctl undelete namespace/$NS --yes --raw 2>&1 | grep 'conflict .*podtemplate/web .*gets a new UID'")
+	o.runScript("revctl undelete namespace/$NS --yes --raw --allow-unchecked")
 	require.Equal(o.t, "Active", o.getField("namespace/$NS", "{.status.phase}"))
 	require.Equal(o.t, uid, o.getField("podtemplate/web", uidPath))
 }

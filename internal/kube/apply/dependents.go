@@ -28,8 +28,16 @@ type dependent struct {
 	owners []metav1.OwnerReference
 	// step is that of the object's key, or nil.
 	step *plan.Step
-	// mustSurvive is false if the plan deletes the object, or if a controller created it after the source revision.
-	mustSurvive bool
+	// isProtected is false if the plan may prune the object, or if it isRebuilt.
+	isProtected bool
+	// isRebuilt is true if a controller created the object after the source revision.
+	isRebuilt bool
+}
+
+// mustSurvive reports whether the garbage collector must not delete the object. The result for one that the plan may
+// prune is final only once its step has been evaluated.
+func (o *dependent) mustSurvive() bool {
+	return o.isProtected || !o.isRebuilt && o.step.Action != "" && o.step.Action != kube.ActionDelete
 }
 
 // dependentIndex finds what the garbage collector would delete with a pruned object, also outside the plan's selection.
@@ -37,10 +45,10 @@ type dependent struct {
 type dependentIndex struct {
 	store *scan.Store
 	// selection covers the namespaces of the pruned objects, and all namespaces if one of them has none.
-	selection        kube.Selection
-	steps            map[string]*plan.Step
-	sourceRevision   int64
-	restoreRevisions map[string]int64
+	selection      kube.Selection
+	steps          map[string]*plan.Step
+	sourceRevision int64
+	filter         *kube.Filter
 	// resourcePrefixes is a result of listResourcePrefixes, or nil with AllowUnchecked.
 	resourcePrefixes []string
 	// The remaining fields include the changes up to indexedRevision.
@@ -64,13 +72,13 @@ func (e *evaluation) updateDependents(ctx context.Context, steps []*plan.Step) e
 	if p.dependents == nil {
 		revision := candidates[0].ReadRevision // All steps without a source have the same.
 		p.dependents = &dependentIndex{
-			store:            p.store,
-			selection:        selectOwnerScope(candidates),
-			steps:            map[string]*plan.Step{},
-			sourceRevision:   revision,
-			restoreRevisions: p.request.Filter.RestoreRevisions,
-			indexedRevision:  revision,
-			byKey:            map[string]*dependent{},
+			store:           p.store,
+			selection:       selectOwnerScope(candidates),
+			steps:           map[string]*plan.Step{},
+			sourceRevision:  revision,
+			filter:          &p.request.Filter,
+			indexedRevision: revision,
+			byKey:           map[string]*dependent{},
 		}
 		for _, step := range steps {
 			p.dependents.steps[step.Key] = step
@@ -168,38 +176,35 @@ func (d *dependentIndex) newDependent(key string, live *kube.Entry) *dependent {
 	}
 	object := &dependent{ref: d.store.IdentifyKey(key, live.Object), modRevision: live.ModRevision, step: d.steps[key]}
 	switch step := object.step; {
-	case live.CreateRevision <= d.sourceRevision || step != nil && step.Source != nil:
-		object.mustSurvive = true
+	case live.CreateRevision <= d.sourceRevision || step != nil && step.Source != nil || d.filter.ProtectsVersion(live):
+		object.isProtected = true
 	case kube.FindEntryExclusion(object.ref, live) == "":
-		object.mustSurvive = step == nil || kube.NeedsFinalization(object.ref, live.Object)
-	case !live.IsTerminating():
+		object.isProtected = step == nil || kube.NeedsFinalization(object.ref, live.Object)
+	default:
 		// The finalizer of an object that is left to the garbage collector can delete older data.
-		object.mustSurvive = live.Object.HasThirdPartyFinalizer()
+		object.isRebuilt, object.isProtected = true, !live.IsTerminating() && live.Object.HasThirdPartyFinalizer()
 	}
 	if live.Object != nil {
 		object.uid, object.owners = live.Object.Metadata.GetUID(), live.Object.Metadata.GetOwnerReferences()
 	}
-	if len(object.owners) > 0 || live.Object == nil && object.mustSurvive {
+	if len(object.owners) > 0 || live.Object == nil && (object.isProtected || !object.isRebuilt) {
 		return object
 	}
 	return nil
 }
 
-// findProtectedDependent returns an object that must survive and that owner owns, directly or through others, or nil.
-func (d *dependentIndex) findProtectedDependent(owner *kube.Object) *dependent {
+// listDescendants returns the objects that owner owns, directly or through others, nearest first.
+func (d *dependentIndex) listDescendants(owner *kube.Object) (descendants []*dependent) {
 	isVisited := map[*dependent]bool{}
 	for pending := []types.UID{owner.Metadata.GetUID()}; len(pending) > 0; pending = pending[1:] {
 		for _, object := range d.byOwner[pending[0]] {
-			if object.mustSurvive {
-				return object
-			}
 			if !isVisited[object] {
 				isVisited[object] = true
-				pending = append(pending, object.uid)
+				descendants, pending = append(descendants, object), append(pending, object.uid)
 			}
 		}
 	}
-	return nil
+	return descendants
 }
 
 // findPossibleDependent returns an undecodable object that must survive and that owner may have adopted, or nil.
@@ -207,10 +212,10 @@ func (d *dependentIndex) findPossibleDependent(owner *plan.Step) *dependent {
 	for _, object := range d.undecodable {
 		// The plan has written this version itself, or reverts it unchanged since the restore to be undone.
 		if step := object.step; step != nil && (object.modRevision <= step.WrittenRevision ||
-			step.Action == kube.ActionUpdate && object.modRevision == d.restoreRevisions[step.Key]) {
+			step.Action == kube.ActionUpdate && object.modRevision == d.filter.RestoreRevisions[step.Key]) {
 			continue
 		}
-		if object.modRevision > owner.Live.CreateRevision &&
+		if object.mustSurvive() && object.modRevision > owner.Live.CreateRevision &&
 			(owner.Ref.Namespace == "" || owner.Ref.Namespace == object.ref.Namespace) {
 			return object
 		}
@@ -219,12 +224,20 @@ func (d *dependentIndex) findPossibleDependent(owner *plan.Step) *dependent {
 }
 
 // checkDeletion refuses the deletion of a decodable object if the garbage collector would extend it to an object that
-// must survive.
+// must survive. Otherwise it names what the garbage collector deletes.
 func (d *dependentIndex) checkDeletion(step *plan.Step, allowsUnchecked bool) {
-	if object := d.findProtectedDependent(step.Live.Object); object != nil {
+	descendants := d.listDescendants(step.Live.Object)
+	if index := slices.IndexFunc(descendants, (*dependent).mustSurvive); index >= 0 {
 		step.SetAction(kube.ActionConflict,
-			"the garbage collector would delete %s with it; use kubectl delete --cascade=orphan", object.ref)
-	} else if object := d.findPossibleDependent(step); object != nil && step.Action == kube.ActionDelete {
+			"the garbage collector would delete %s with it; use kubectl delete --cascade=orphan", descendants[index].ref)
+		return
+	}
+	collected := slices.DeleteFunc(descendants, func(object *dependent) bool { return !object.isRebuilt })
+	if len(collected) > 0 && step.Action == kube.ActionDelete {
+		step.AddDetail("the garbage collector also deletes its newer, controlled dependents: %s and %d more",
+			collected[0].ref, len(collected)-1)
+	}
+	if object := d.findPossibleDependent(step); object != nil && step.Action == kube.ActionDelete {
 		risk := fmt.Sprintf(
 			"the garbage collector also deletes what it owns, and the owners of %s cannot be read without --encryption-config",
 			object.ref)
@@ -232,6 +245,32 @@ func (d *dependentIndex) checkDeletion(step *plan.Step, allowsUnchecked bool) {
 			step.RefuseUnchecked(risk)
 		}
 	}
+}
+
+// refuseCollateralDeletions repeats the checks of each prune with the present actions of all steps, since an owner is
+// evaluated before its dependents. It makes a final conflict of one that fails, and the other steps must then be
+// evaluated again.
+func (p *Plan) refuseCollateralDeletions(ctx context.Context, steps []*plan.Step) (isRefused bool, err error) {
+	e := p.newEvaluation()
+	for _, step := range steps {
+		if p.dependents == nil || step.Action != kube.ActionDelete || step.SelectorService != nil ||
+			step.Live.GetObject() == nil {
+			continue
+		}
+		checked := new(*step)
+		checked.Details = nil
+		p.dependents.checkDeletion(checked, p.request.AllowUnchecked)
+		if e.checkEndpointsDeletion(ctx, checked); checked.Action == kube.ActionConflict {
+			step.Action, step.Details, step.IsFinal, isRefused = checked.Action, checked.Details, true, true
+			continue
+		}
+		for _, detail := range checked.Details {
+			if !slices.Contains(step.Details, detail) {
+				step.Details = append(step.Details, detail)
+			}
+		}
+	}
+	return isRefused, e.Err
 }
 
 // checkEndpointsDeletion refuses to prune a Service whose Endpoints are older, or are neither pruned nor rebuilt. The

@@ -111,6 +111,14 @@ func (e *evaluation) CheckEncryption(ctx context.Context, step *plan.Step) {
 		)
 		return
 	}
+	if owner := step.PossibleOwner; owner != nil && step.Source.Object == nil {
+		risk := fmt.Sprintf("the garbage collector deletes it if its owner is one that gets a new UID, such as %s; "+
+			"only --encryption-config updates that reference", owner.Ref)
+		// A live object has outlasted the deletion of that owner.
+		if step.AddDetail("%s", risk); !e.request.AllowUnchecked && step.Live == nil {
+			step.RefuseUnchecked(risk)
+		}
+	}
 	if !e.request.AllowUnchecked && (step.Source.Object == nil || step.Live.IsEncrypted()) {
 		risk := e.findUncheckedRisk(ctx, step)
 		if risk != "" {

@@ -126,6 +126,9 @@ func PlanRestore(
 		err = p.refuseOwnerlessRecords(ctx, steps)
 	}
 	if err == nil {
+		err = p.refuseHarmfulWrites(ctx, steps)
+	}
+	if err == nil {
 		err = kinds.CheckKeptFields(request.KeptFields, steps)
 	}
 	plan.SortForWriting(steps)
@@ -134,7 +137,7 @@ func PlanRestore(
 	return p, err
 }
 
-// checkSteps evaluates steps, and refuses each owner that would do harm without an object that is a conflict.
+// checkSteps evaluates steps against the live state.
 func (p *Plan) checkSteps(ctx context.Context, decoder *scan.Store, steps []*plan.Step) error {
 	if err := p.findCompetitors(ctx, steps); err != nil {
 		return err
@@ -164,10 +167,21 @@ func (p *Plan) checkSteps(ctx context.Context, decoder *scan.Store, steps []*pla
 	if err == nil {
 		err = p.refuseStepsAboveQuota(ctx, steps)
 	}
-	for err == nil && kinds.RefuseIncompleteOwners(steps, &p.request.Filter) {
-		err = p.evaluateAgain(ctx, steps)
-	}
 	return err
+}
+
+// refuseHarmfulWrites is the last pass over evaluated steps. It makes a conflict of each write that would let a
+// controller delete or replace an object which the plan keeps, skips or refuses, until no such write is left.
+func (p *Plan) refuseHarmfulWrites(ctx context.Context, steps []*plan.Step) error {
+	for {
+		isRefused, err := p.refuseCollateralDeletions(ctx, steps)
+		if err != nil || !kinds.RefuseIncompleteOwners(steps, &p.request.Filter) && !isRefused {
+			return err
+		}
+		if err := p.evaluateAgain(ctx, steps); err != nil {
+			return err
+		}
+	}
 }
 
 // evaluateAgain evaluates steps after some of them have become final conflicts.
@@ -199,15 +213,17 @@ func (p *Plan) setSteps(steps []*plan.Step) {
 
 // RefuseSteps makes a conflict of each step in reasons, and evaluates the other steps without these.
 func (p *Plan) RefuseSteps(ctx context.Context, reasons map[*plan.Step]string) (err error) {
+	if len(reasons) == 0 {
+		return nil
+	}
 	for step, reason := range reasons {
 		step.SetFinalAction(kube.ActionConflict, "%s", reason)
 	}
-	for isRefused := len(reasons) > 0; isRefused; {
-		err = p.evaluateAgain(ctx, p.Steps)
-		isRefused = err == nil && kinds.RefuseIncompleteOwners(p.Steps, &p.request.Filter)
-		plan.SortForWriting(p.Steps)
-		p.setSteps(p.Steps)
+	if err = p.evaluateAgain(ctx, p.Steps); err == nil {
+		err = p.refuseHarmfulWrites(ctx, p.Steps)
 	}
+	plan.SortForWriting(p.Steps)
+	p.setSteps(p.Steps)
 	return err
 }
 

@@ -66,7 +66,7 @@ func (p *Plan) refuseOwnerlessRecords(ctx context.Context, steps []*plan.Step) e
 	err := p.readLiveVersions(ctx, steps)
 	for _, step := range steps {
 		if step.Live.GetObject() != nil && len(step.Live.ListOwners()) == 0 {
-			step.SetAction(kube.ActionConflict,
+			step.SetFinalAction(kube.ActionConflict,
 				"the restore has removed its reference to a deleted owner; repeat that restore, or delete it with kubectl")
 		}
 	}

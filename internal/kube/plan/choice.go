@@ -352,6 +352,11 @@ func (p *Planner) addUnreadableChildren() {
 
 func (p *Planner) addUnreadableChild(owner *Step, object *graph.Incarnation) {
 	planned := p.steps[object.Key]
+	// Few Secrets belong to a ServiceAccount, so a plan names another owner if there is one.
+	if planned != nil && owner.NewUID != "" &&
+		(planned.PossibleOwner == nil || planned.PossibleOwner.Ref.Path == kube.PathServiceAccounts) {
+		planned.PossibleOwner = owner
+	}
 	if planned != nil && (planned.Incarnation != nil || planned.IsFinal) ||
 		p.Request.Filter.MatchesExclusion(object.Key) ||
 		p.Request.Prune && p.IsNewer(object) {

@@ -43,6 +43,24 @@ func (p *Planner) addLiveDependents() {
 	}
 }
 
+// refuseTerminatingContent makes a conflict of each object that the deletion of a recreated Namespace or CRD has left
+// terminating, as after a forced finalization. Its finalizer's controller would finish that deletion.
+func (p *Planner) refuseTerminatingContent() {
+	for _, container := range p.listSteps() {
+		if container.Deleted == nil || !container.hasChildrenAdded || container.CancelsDeletion ||
+			p.Request.OmitsDependents() {
+			continue
+		}
+		for _, child := range container.Deleted.Children {
+			if child.Relation == graph.Container && !child.IsRemoved() && child.IsCascaded &&
+				child.DeletionRevision > container.Deleted.BaseRevision && p.steps[child.Key] == nil &&
+				p.isPermitted(child.Incarnation) && p.coversChild(container, child) {
+				p.RefusePendingDeletion(container, child.Incarnation)
+			}
+		}
+	}
+}
+
 // listUnremovedChildren returns the live dependents of owner, and its former ones whose cascaded deletion is
 // unfinished. Rule 3 recreates those once they are gone.
 func (p *Planner) listUnremovedChildren(owner *graph.Incarnation) []*graph.Incarnation {

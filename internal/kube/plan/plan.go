@@ -118,6 +118,7 @@ func MakePlan(g *graph.Graph, request kube.Request, adapters Adapters, now time.
 	p.refuseRunningCollections()
 	p.addUnreadableChildren()
 	p.addLiveDependents()
+	p.refuseTerminatingContent()
 	for _, step := range p.listSteps() {
 		if !step.CancelsDeletion {
 			callAdapter(adapters[step.Ref.Path].Complete, step)
@@ -205,7 +206,7 @@ func (p *Planner) separateOmissions() (result Plan) {
 			if child.IsRemoved() {
 				addOmission(child.Incarnation, RuleOmission, "deleted in revision %d, and not with %s",
 					child.DeletionRevision, step.Ref)
-			} else if p.Request.CancelDeletion {
+			} else if p.Request.CancelDeletion || child.Relation == graph.Container && p.steps[child.Key] == nil {
 				addOmission(child.Incarnation, RuleOmission,
 					"stays terminating: deleted in revision %d, and not with %s", child.DeletionRevision, step.Ref)
 			}

@@ -77,6 +77,8 @@ type Step struct {
 	// Adopters is set for a live object whose references to these deleted owners are updated. DeletedOwners replaces it
 	// if the plan also restores that object. Both put the step into the batch of these steps.
 	Adopters, DeletedOwners []*Step
+	// PossibleOwner is set for an undecodable source that may refer to the old UID of that recreated object.
+	PossibleOwner *Step
 	// IsOptional is true if the restore may proceed after a controller has deleted the object.
 	IsOptional bool
 

@@ -135,7 +135,7 @@ func (s *scanner) readLaterDeletions(
 		if root.Ref.HasContent() {
 			containers[root.Ref], containerUIDs[root.UID] = true, true
 		}
-		if root.Ref.Path == kube.PathCRDs && !root.IsRemoved() {
+		if root.Ref.Path == kube.PathCRDs {
 			s.scanLivePrefix(ctx, root.Ref.GetContent().Keys.Key, func(live *kube.Entry) {
 				if live.IsTerminating() || live.Object == nil {
 					scope.addOwner(kube.ParseKey(scope.Prefix, string(live.Key)))
@@ -386,13 +386,19 @@ func (s *scanner) readLiveObjects(ctx context.Context, scope Scope) {
 	for owner := range s.removedOwners {
 		isRemoved[kube.GetUIDPrefix(owner.uid)] = true
 	}
+	known := s.getGraph()
+	isDeleted := func(container kube.Ref) bool {
+		return slices.ContainsFunc(known.ListIncarnations(container.GetKey()), (*graph.Incarnation).IsRemoved)
+	}
 	var terminating []*kube.Entry
 	addLiveVersion := func(live *kube.Entry) {
-		if live.IsTerminating() && s.request.CancelDeletion {
+		key, owners := string(live.Key), live.ListOwners()
+		ref := kube.ParseKey(scope.Prefix, key)
+		path := ref.Path
+		// The first mark shows whether a deleted Namespace or CRD has caused the deletion.
+		if live.IsTerminating() && (s.request.CancelDeletion || slices.ContainsFunc(ref.ListContainers(), isDeleted)) {
 			terminating = append(terminating, live)
 		}
-		key, owners := string(live.Key), live.ListOwners()
-		path := kube.ParseKey(scope.Prefix, key).Path
 		_, isKept := s.refs[key]
 		if len(owners) > 0 && (path == kube.PathPods || path == kube.PathLeases) {
 			isKept = isKept ||

@@ -54,9 +54,12 @@ func (v *View) CheckDependencies(
 	}
 	search := dependencySearch{View: v}
 	for _, object := range whole.Incarnations {
-		if version := object.GetLastVersion(); version.IsKubernetes() && version.Object == nil &&
-			v.isHidden(ctx, object) {
+		if version := object.GetLastVersion(); !version.IsKubernetes() || version.Object != nil || !v.isHidden(ctx, object) {
+			continue
+		} else if object.IsRemoved() {
 			search.undecodableRemovalRevision = max(search.undecodableRemovalRevision, object.Removal.Revision)
+		} else {
+			search.undecodableModRevision = max(search.undecodableModRevision, version.ModRevision)
 		}
 	}
 	for _, write := range writes {
@@ -102,8 +105,9 @@ func (v *View) isHidden(ctx context.Context, object *graph.Incarnation) bool {
 
 type dependencySearch struct {
 	*View
-	// undecodableRemovalRevision is the last removal of a hidden object whose owners cannot be read.
-	undecodableRemovalRevision int64
+	// undecodableRemovalRevision is the last removal of a hidden object whose owners cannot be read, and
+	// undecodableModRevision the last write of a live one.
+	undecodableRemovalRevision, undecodableModRevision int64
 	// customResources is nil until an owner is not built in. err is the failure of that read.
 	customResources []*kube.Resource
 	err             error
@@ -117,6 +121,9 @@ func (s *dependencySearch) findRefusal(
 	write protocol.PlannedWrite,
 ) string {
 	last := object.GetLast()
+	if write.Action == kube.ActionDelete {
+		return s.findPruneRefusal(ctx, last)
+	}
 	if write.Action == kube.ActionCreate {
 		source := cmp.Or(object.GetVersionAt(write.Revision), object.Versions[0])
 		if owner := s.findHiddenOwner(ctx, object.Ref, source); owner != "" {
@@ -143,7 +150,39 @@ func (s *dependencySearch) findRefusal(
 	return ""
 }
 
-// isAffected reports whether write would recreate, adopt or delete child, a descendant of its object.
+// findPruneRefusal returns "" if the planner sees each object that a controller would delete with pruned, or if that
+// object is dispensable: it is newer than pruned, rebuilt by its controller, and has no third-party finalizer. The
+// planner sees no descendant of an object that the user cannot list.
+func (s *dependencySearch) findPruneRefusal(ctx context.Context, pruned *graph.Incarnation) string {
+	if s.undecodableModRevision > pruned.CreateRevision {
+		return "it may have data that neither you nor rewind-apiserver can read"
+	}
+	type descendant struct {
+		*graph.Incarnation
+		isUnseen bool
+	}
+	isVisited := map[descendant]bool{}
+	for pending := []descendant{{pruned, false}}; len(pending) > 0; pending = pending[1:] {
+		for _, link := range pending[0].Children {
+			if link.IsRemoved() || link.Relation == graph.Consumer || link.Ref.Namespace != s.namespace ||
+				kube.ExcludedResources[link.Ref.Path] != "" {
+				continue
+			}
+			child := descendant{link.Incarnation, pending[0].isUnseen || !s.isListable(ctx, link.Ref.Path, s.revision)}
+			version := child.GetLastVersion()
+			if child.isUnseen && (kube.FindEntryExclusion(child.Ref, version) == "" ||
+				child.CreateRevision < pruned.CreateRevision || version.Object.HasThirdPartyFinalizer()) {
+				return reasonHiddenData
+			}
+			if !isVisited[child] {
+				isVisited[child], pending = true, append(pending, child)
+			}
+		}
+	}
+	return ""
+}
+
+// isAffected reports whether write would recreate or adopt child, a descendant of its object.
 func isAffected(whole *graph.Graph, child graph.Link, write protocol.PlannedWrite) bool {
 	switch {
 	case child.Relation == graph.Consumer:
