@@ -7,7 +7,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"runtime"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,15 +16,11 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
-	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/auth/accesspb"
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
-
-// processorsPerHasher keeps most processors for other calls during a flood of logins.
-const processorsPerHasher = 4
 
 // errNoPasswordUser has etcd's code and text.
 var errNoPasswordUser = grpcstatus.Error(codes.Unknown,
@@ -35,13 +30,11 @@ var errNoPasswordUser = grpcstatus.Error(codes.Unknown,
 type authServer struct {
 	pb.UnimplementedAuthServer
 	*service
-	// hashers lets the clients take turns in computing bcrypt hashes.
-	hashers *admission.FairSemaphore
+	hashers *passwordHashers
 }
 
 func newAuthServer(base *service) *authServer {
-	hasherCount := max(1, runtime.GOMAXPROCS(0)/processorsPerHasher)
-	return &authServer{service: base, hashers: admission.NewFairSemaphore(int64(hasherCount))}
+	return &authServer{service: base, hashers: newPasswordHashers(runtime.GOMAXPROCS(0))}
 }
 
 // registerService registers the service, with a handler of Authenticate that can return an encoded response.
@@ -51,49 +44,8 @@ func (s *authServer) registerService(server grpc.ServiceRegistrar) {
 	server.RegisterService(&description, s)
 }
 
-func (s *authServer) runHasher(ctx context.Context, hash func() error) error {
-	if err := s.hashers.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.hashers.Release(1)
-	return hash()
-}
-
-// handleAuthenticate also works without a majority. A token for an outdated password is invalid on every server that
-// has applied the new one.
-func (s *authServer) handleAuthenticate(ctx context.Context, request *pb.AuthenticateRequest) (any, error) {
-	if member := s.Backend.GetStatus(); !member.IsServing && s.Forwarder != nil {
-		response, err := s.forwardUnary(ctx, s.Forwarder, pb.Auth_Authenticate_FullMethodName, request)
-		if grpcstatus.Code(err) != codes.Unavailable {
-			return response, err
-		}
-	}
-	_ = s.waitForCurrentAccess(ctx)
-	access := s.getRecoveryAccess(ctx)
-	holder := access.FindUser(request.Name)
-	switch {
-	case !access.IsEnabled():
-		return nil, rpctypes.ErrGRPCAuthNotEnabled
-	case holder.GetHasNoPassword():
-		return nil, errNoPasswordUser
-	}
-	err := s.runHasher(ctx, func() error {
-		if bcrypt.CompareHashAndPassword(holder.GetPasswordHash(), []byte(request.Password)) != nil {
-			return rpctypes.ErrGRPCAuthFailed
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &pb.AuthenticateResponse{Header: s.newHeader(), Token: auth.IssueToken(holder, time.Now())}, nil
-}
-
 func (s *authServer) hashPassword(ctx context.Context, password string) (hash []byte, err error) {
-	err = s.runHasher(ctx, func() (err error) {
-		hash, err = bcrypt.GenerateFromPassword([]byte(password), s.BcryptCost)
-		return err
-	})
+	hash, err = s.hashers.hashPassword(ctx, password, s.BcryptCost)
 	if errors.Is(err, bcrypt.ErrPasswordTooLong) {
 		err = grpcstatus.Error(codes.Unknown, err.Error())
 	}

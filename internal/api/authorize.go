@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,7 +9,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
+	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
@@ -22,107 +23,114 @@ import (
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
-// accessBarrierTimeout bounds the wait for current users and roles, after which the applied ones decide.
+// accessBarrierTimeout bounds the wait for current users and roles before a denial.
 const accessBarrierTimeout = 2 * time.Second
 
-// authorizeUnary runs serve if the caller may send request. A write is checked again when it is applied, and a read
-// before its response is sent, so no call that starts after an acknowledged revocation succeeds.
+// errUnconfirmedDenial ends a stream that its client resumes. After etcd's no-leader error, clientv3 would end its
+// watchers and renewals.
+var errUnconfirmedDenial = grpcstatus.Error(codes.Unavailable,
+	"revstore: this server reaches no majority, and the users and roles that it has applied do not allow the call")
+
+// authorizeUnary runs handler if the caller may send request. See accessCheck.
 func (s *service) authorizeUnary(
 	ctx context.Context, method string, request any, handler grpc.UnaryHandler,
 ) (response any, err error) {
-	store, policy := s.Backend.GetStore(), methodPolicies[method]
+	store, policy, stream := s.Backend.GetStore(), methodPolicies[method], grpcserver.GetStream(ctx)
 	access := store.GetAccess()
-	checkAccess := func() error {
-		return s.checkRequest(s.identifyCaller(grpcserver.GetStream(ctx), true), policy.access, request)
+	checkAccess := func() error { return s.checkRequest(s.identifyCaller(stream, true), policy.access, request) }
+	switch {
+	case policy.check == checkAfterBarrier && s.Proxy == nil:
+		if err = s.prepareRead(ctx, false); err == nil {
+			err = checkAccess()
+		}
+	case !access.IsEnabled():
+		err = s.checkRecoveryRequest(ctx, method, request)
+	case policy.check == checkWithoutMajority && policy.access == RootAccess && s.Proxy == nil:
+		_ = s.tryAccessBarrier(ctx, accessBarrierTimeout)
+		err = checkAccess()
+	default:
+		err = s.confirmDenial(ctx, method, request, checkAccess)
 	}
-	if access.IsEnabled() {
-		if policy.access == RootAccess && s.Proxy == nil {
-			_ = s.waitForCurrentAccess(ctx) // A change of the membership does not pass the state machine.
-		}
-		if err := s.confirmDenial(ctx, method, request, checkAccess); err != nil {
-			return nil, err
-		}
-	} else if err := s.checkRecoveryCall(ctx, method); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	response, err = s.superviseUnary(ctx, method, request, handler)
-	isRead := method == deltapb.Delta_ReadEvents_FullMethodName
-	if store.GetAccess() != access && (isRead || isReadRequest(request)) {
-		if denial := checkAccess(); denial != nil {
+	if store.GetAccess() != access && (policy.check == checkAfterRead || isReadRequest(request)) {
+		if denial := s.confirmDenial(ctx, method, request, checkAccess); denial != nil {
 			encoded, _ := response.(mem.BufferSlice)
 			encoded.Free()
 			return nil, denial
 		}
 	}
-	return response, err
+	return response, s.convertOutdatedDenial(stream, access, err)
 }
 
-// confirmDenial returns the result of checkAccess. It repeats a denial after a barrier, because another member may have
-// acknowledged a user, a token or a permission that this server has not applied. request is nil for a watch, and at the
-// start of a stream.
-func (s *service) confirmDenial(ctx context.Context, method string, request any, checkAccess func() error) error {
-	err := checkAccess()
-	if err == nil || s.Backend.GetStore().GetAccess() == auth.Withheld {
-		return err
-	}
-	err = s.waitForCurrentAccess(ctx)
-	if errors.Is(err, status.ErrReadStalled) && methodPolicies[method].onLag.needsService(ctx) {
-		return err // Another member gets the call.
-	}
-	isConfirmed := err == nil
-	err = checkAccess()
-	if !isConfirmed && errors.Is(err, rpctypes.ErrGRPCPermissionDenied) && isLinearizableKeyCall(method, request) {
-		return rpctypes.ErrGRPCNoLeader // A denial would be a stale answer, which clients do not retry.
+// convertOutdatedDenial returns err, unless that denies a command which has named no caller only because startAccess
+// lacked the user. Such a command has had no effect, and can be repeated.
+func (s *service) convertOutdatedDenial(stream *grpcserver.Stream, startAccess *auth.State, err error) error {
+	if err != nil && !startAccess.IsEnabled() && errors.Is(err, rpctypes.ErrGRPCUserEmpty) &&
+		s.identifyCaller(stream, true).caller != s.identifyCallerWith(startAccess, stream, true).caller {
+		return status.ErrWriteNotSent
 	}
 	return err
 }
 
-func isLinearizableKeyCall(method string, request any) bool {
+// confirmDenial returns the result of checkAccess. It repeats a denial after a barrier, because another member may have
+// acknowledged a user, a token or a permission that this server has not applied. If the barrier fails, the error of a
+// call that needs a majority is retryable. request is nil for a watch, and at the start of a stream.
+func (s *service) confirmDenial(ctx context.Context, method string, request any, checkAccess func() error) error {
+	if err := checkAccess(); err == nil || s.Backend.GetStore().GetAccess() == auth.Withheld {
+		return err
+	}
+	policy, isMajorityNeeded := methodPolicies[method], needsMajority(ctx, method, request)
+	waitForBarrier := s.tryAccessBarrier
+	if isMajorityNeeded {
+		waitForBarrier = s.waitForAccessBarrier
+	}
+	barrierErr := waitForBarrier(ctx, accessBarrierTimeout)
+	switch err := checkAccess(); {
+	case err == nil || barrierErr == nil:
+		return err
+	case errors.Is(barrierErr, status.ErrReadStalled) && policy.onLag.needsService(ctx):
+		return barrierErr // Another member gets the call.
+	case !isMajorityNeeded:
+		return err
+	case policy.access == DeferredAccess:
+		return errUnconfirmedDenial
+	default:
+		return rpctypes.ErrGRPCNoLeader
+	}
+}
+
+// needsMajority is false for a call whose answer comes from the applied state alone.
+func needsMajority(ctx context.Context, method string, request any) bool {
 	switch request := request.(type) {
-	case nil:
-		return false
 	case *pb.RangeRequest:
 		return !request.GetSerializable()
 	case *pb.TxnRequest:
 		isReadOnly, isSerializable := reads.Classify(request)
 		return !isReadOnly || !isSerializable
 	default:
-		return methodPolicies[method].access == KeyAccess
+		return methodPolicies[method].check != checkWithoutMajority && methodPolicies[method].onLag.needsService(ctx)
 	}
 }
 
-// waitForCurrentAccess is a barrier that the calls which diagnose or recover a cluster without a majority can survive.
-func (s *service) waitForCurrentAccess(ctx context.Context) error {
-	if member := s.Backend.GetStatus(); member.LeaderID == 0 && s.Proxy == nil || !member.IsServing {
+// waitForAccessBarrier returns nil once the applied users and roles have every change that was acknowledged before.
+func (s *service) waitForAccessBarrier(ctx context.Context, timeout time.Duration) error {
+	if !s.Backend.GetStatus().IsServing {
+		return errNotServing
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return s.Backend.WaitForReadIndex(status.WithRepeatableRead(ctx))
+}
+
+// tryAccessBarrier is waitForAccessBarrier for a call that works without a majority. It does not wait for an election.
+func (s *service) tryAccessBarrier(ctx context.Context, timeout time.Duration) error {
+	if s.Backend.GetStatus().LeaderID == 0 && s.Proxy == nil {
 		return rpctypes.ErrGRPCNoLeader
 	}
-	ctx, cancel := context.WithTimeout(ctx, accessBarrierTimeout)
-	defer cancel()
-	return s.Backend.WaitForReadIndex(ctx)
-}
-
-// getRecoveryAccess returns the users and roles for a call that works without a majority. A member with an empty or
-// old disk has not applied the enabling of authentication, so it asks the others.
-func (s *service) getRecoveryAccess(ctx context.Context) *auth.State {
-	applied, member := s.Backend.GetStore().GetAccess(), s.Backend.GetStatus()
-	if applied.IsEnabled() || s.FetchPeerAccess == nil || member.IsServing && member.LeaderID != 0 {
-		return applied
-	}
-	ctx, cancel := context.WithTimeout(ctx, accessBarrierTimeout)
-	defer cancel()
-	if fetched := s.FetchPeerAccess(ctx); fetched.GetSequence() > applied.GetSequence() {
-		return fetched
-	}
-	return applied
-}
-
-// checkRecoveryCall checks an attestation or a rescue backup against getRecoveryAccess, and accepts other calls.
-func (s *service) checkRecoveryCall(ctx context.Context, method string) error {
-	if policy := methodPolicies[method]; policy.access != RootAccess || policy.onLag.needsService(ctx) {
-		return nil
-	}
-	granted := s.identifyCallerWith(s.getRecoveryAccess(ctx), grpcserver.GetStream(ctx), true)
-	return cmp.Or(ctx.Err(), s.checkRequest(granted, RootAccess, nil)) // An ended ctx has cut the fetch short.
+	return s.waitForAccessBarrier(ctx, timeout)
 }
 
 // checkRequest does not block. request is nil at the start of a stream.

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -152,6 +153,7 @@ func (s *service) newAuthorizedStream(stream grpc.ServerStream, method string) *
 		context.WithValue(stream.Context(), accessGuardKey{}, guard),
 		guard,
 		guard.polledAccess,
+		methodPolicies[method].check == checkAfterRead,
 	}
 }
 
@@ -161,6 +163,7 @@ type authorizedStream struct {
 	ctx         context.Context
 	guard       *accessGuard
 	startAccess *auth.State
+	isRead      bool
 }
 
 func (s *authorizedStream) Context() context.Context { return s.ctx }
@@ -171,37 +174,43 @@ func (s *authorizedStream) RecvMsg(message any) error {
 	}
 	switch encoded, isEncoded := message.(*mem.BufferSlice); {
 	case s.guard.method == pb.KV_RangeStream_FullMethodName:
-		request, _ := message.(*pb.RangeRequest)
-		if isEncoded {
-			request = decodeLeniently[pb.RangeRequest](*encoded)
+		request, isDecoded := message.(*pb.RangeRequest)
+		if !isDecoded {
+			request = &pb.RangeRequest{}
+			if err := normalizeMessage(encoded, request); err != nil {
+				return err
+			}
 		}
 		s.guard.rangeRequest.Store(request)
 		return s.guard.service.confirmDenial(s.ctx, s.guard.method, request, s.guard.checkStream)
 	case s.guard.method == pb.Watch_Watch_FullMethodName && isEncoded:
 		s.guard.isRelayedWatch.Store(true)
-		if create := decodeLeniently[pb.WatchRequest](*encoded).GetCreateRequest(); create != nil {
-			return s.guard.confirmKeys(watch.ParseRange(create))
+		request := &pb.WatchRequest{}
+		if err := normalizeMessage(encoded, request); err != nil || request.GetCreateRequest() == nil {
+			return err
 		}
+		return s.guard.confirmKeys(watch.ParseRange(request.GetCreateRequest()))
 	}
 	return nil
 }
 
-// decodeLeniently leaves it to the receiver of encoded to refuse a malformed message.
-func decodeLeniently[Message any, Pointer interface {
-	*Message
-	proto.Message
-}](encoded mem.BufferSlice) *Message {
-	decoded := new(Message)
-	_ = proto.Unmarshal(encoded.Materialize(), Pointer(decoded))
-	return decoded
+// normalizeMessage decodes encoded into decoded, and replaces it by the encoding of that. etcd then reads the message
+// that was checked, although its releases differ in how they decode a repeated field.
+func normalizeMessage(encoded *mem.BufferSlice, decoded proto.Message) error {
+	err := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded.Materialize(), decoded)
+	encoded.Free()
+	*encoded = nil
+	if err != nil {
+		return grpcstatus.Errorf(codes.InvalidArgument, "revstore: request is not a %s: %v", proto.MessageName(decoded), err)
+	}
+	normalized, err := proto.Marshal(decoded)
+	*encoded = mem.BufferSlice{mem.SliceBuffer(normalized)}
+	return err
 }
 
 func (s *authorizedStream) SendMsg(message any) (err error) {
-	switch s.guard.method {
-	case pb.KV_RangeStream_FullMethodName, pb.Maintenance_Snapshot_FullMethodName, pb.Watch_Watch_FullMethodName:
-		if s.guard.getGrant().access != s.startAccess {
-			err = s.guard.checkChangedStream()
-		}
+	if s.isRead && s.guard.getGrant().access != s.startAccess {
+		err = s.guard.checkChangedStream()
 	}
 	if err != nil {
 		encoded, _ := message.(mem.BufferSlice)
@@ -223,7 +232,10 @@ func (a *watchAuthorizer) wrapReceiver(receive func() (*pb.WatchRequest, error))
 	return func() (*pb.WatchRequest, error) {
 		request, err := receive()
 		if create := request.GetCreateRequest(); create != nil {
-			_ = a.guard.confirmKeys(watch.ParseRange(create)) // handleRequest decides.
+			// handleRequest reports a confirmed denial, which leaves the other watchers of the stream unaffected.
+			if err := a.guard.confirmKeys(watch.ParseRange(create)); err != nil && !auth.IsDenial(err) && !errors.Is(err, errUnidentifiedLink) {
+				return nil, err
+			}
 		}
 		return request, err
 	}

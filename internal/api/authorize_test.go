@@ -3,6 +3,7 @@ package api_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/auth"
@@ -65,6 +67,11 @@ func (b *localBackend) addTenantToken(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, token)
 }
 
+var methodsWithoutMajority = []string{
+	pb.Maintenance_Status_FullMethodName, pb.Maintenance_Defragment_FullMethodName, pb.Maintenance_Hash_FullMethodName,
+	pb.Maintenance_HashKV_FullMethodName, historypb.History_Attest_FullMethodName,
+}
+
 // test/access sends the requests of DeferredAccess, and shows that the receiver of a forwarded call denies it.
 func TestNoMethodServesAnonymousCallerInAnyServerState(t *testing.T) {
 	for _, state := range serverStates {
@@ -92,7 +99,9 @@ func TestNoMethodServesAnonymousCallerInAnyServerState(t *testing.T) {
 				isForwarded = isForwarded && (!state.status.IsServing || state.status.IsStalled)
 				canRefuse := !state.status.IsServing || state.name == "leader-required"
 				isRefused := canRefuse && grpcstatus.Code(err) == codes.Unavailable || errors.Is(err, mvcc.ErrMigrating)
-				if !isForwarded && !isRefused {
+				if state.name == "leaderless" && !slices.Contains(methodsWithoutMajority, method.FullMethod) {
+					require.Equal(t, codes.Unavailable, grpcstatus.Code(err), method.FullMethod) // The denial is unconfirmed.
+				} else if !isForwarded && !isRefused {
 					require.ErrorIs(t, err, rpctypes.ErrGRPCUserEmpty, "%s in state %s", method.FullMethod, state.name)
 				}
 			}

@@ -230,9 +230,21 @@ func (c *txnCall) startChunk(txns []*streamedTxn) {
 }
 
 func (c *txnCall) startTxn(txn *streamedTxn) {
-	checked, err := c.checkTxn(txn.command)
+	command := txn.command
 	txn.command = nil
+	checked, err := c.checkTxn(command)
 	switch {
+	case auth.IsDenial(err) && !c.stream.IsFromProxy(): // A proxy repeats a denied transaction as a unary call.
+		go c.runTxn(txn, func(budget *limit.Reservation) (*pb.TxnResponse, error) {
+			err := c.confirmDenial(txn.ctx, pb.KV_Txn_FullMethodName, nil, func() (err error) {
+				checked, err = c.checkTxn(command)
+				return err
+			})
+			if err != nil {
+				return nil, err
+			}
+			return c.executeCheckedTxn(txn, checked, budget)
+		})
 	case err != nil:
 		txn.err = err
 		c.applied <- txn
@@ -245,14 +257,17 @@ func (c *txnCall) startTxn(txn *streamedTxn) {
 		})
 	default:
 		go c.runTxn(txn, func(budget *limit.Reservation) (*pb.TxnResponse, error) {
-			ctx := deadline.SetStartTime(txn.ctx, txn.startTime.Add(-txn.elapsed))
-			err := c.admitCall(ctx, pb.KV_Txn_FullMethodName)
-			if err != nil {
-				return nil, err
-			}
-			return c.keys.executeWriteTxn(ctx, checked.Command, checked.RequestBytes, 0, budget)
+			return c.executeCheckedTxn(txn, checked, budget)
 		})
 	}
+}
+
+func (c *txnCall) executeCheckedTxn(txn *streamedTxn, checked mvcc.CheckedTxn, budget *limit.Reservation) (*pb.TxnResponse, error) {
+	ctx := deadline.SetStartTime(txn.ctx, txn.startTime.Add(-txn.elapsed))
+	if err := c.admitCall(ctx, pb.KV_Txn_FullMethodName); err != nil {
+		return nil, err
+	}
+	return c.keys.executeWriteTxn(ctx, checked.Command, checked.RequestBytes, 0, budget)
 }
 
 func (c *txnCall) checkTxn(command []byte) (checked mvcc.CheckedTxn, err error) {

@@ -33,29 +33,44 @@ type tokenEntry struct {
 	useUnixNano atomic.Int64
 }
 
-// identifyToken records a use of token. It leaves the check for a replaced token key to auth.State.
+// identifyToken records a use of token, unless that has expired: no call makes such a token valid again. It leaves the
+// check for a replaced token key to auth.State.
 func (c *tokenCache) identifyToken(access *auth.State, token string, canExpire bool) (auth.Identity, error) {
 	now := time.Now().UnixNano()
+	entry, err := c.getOrAddEntry(access, token, now)
+	if err != nil {
+		return auth.Identity{}, err
+	}
+	switch idleDuration := time.Duration(now - entry.useUnixNano.Load()); {
+	case idleDuration > c.ttl && canExpire:
+		return auth.Identity{}, rpctypes.ErrGRPCInvalidAuthToken
+	case idleDuration > tokenUseResolution && idleDuration <= c.ttl:
+		entry.useUnixNano.Store(now)
+	}
+	return entry.caller, nil
+}
+
+// recordNewToken records a use of token, which another server has just issued.
+func (c *tokenCache) recordNewToken(access *auth.State, token string) {
+	now := time.Now().UnixNano()
+	if entry, err := c.getOrAddEntry(access, token, now); err == nil {
+		entry.useUnixNano.Store(now)
+	}
+}
+
+func (c *tokenCache) getOrAddEntry(access *auth.State, token string, now int64) (*tokenEntry, error) {
 	found, isKnown := c.entries.Load(token)
 	if !isKnown {
 		caller, issueTime, err := access.VerifyToken(token)
 		if err != nil {
-			return caller, err
+			return nil, err
 		}
 		added := &tokenEntry{caller: caller}
 		added.useUnixNano.Store(issueTime.UnixNano())
 		c.removeExpiredEntries(now)
 		found, _ = c.entries.LoadOrStore(token, added)
 	}
-	entry := found.(*tokenEntry)
-	idleDuration := time.Duration(now - entry.useUnixNano.Load())
-	if idleDuration > c.ttl && canExpire {
-		return auth.Identity{}, rpctypes.ErrGRPCInvalidAuthToken
-	}
-	if idleDuration > tokenUseResolution {
-		entry.useUnixNano.Store(now)
-	}
-	return entry.caller, nil
+	return found.(*tokenEntry), nil
 }
 
 // removeExpiredEntries does nothing for ttl after its last sweep.
@@ -113,7 +128,7 @@ func (s *service) identifyChain(
 		caller, err = auth.Identity{User: chain[index].CertificateName}, nil
 		if token := chain[index].Token; token != "" {
 			// A proxy has seen uses of its client's token that this server has not.
-			caller, err = s.tokens.identifyToken(access, token, canExpire && len(chain) == 1)
+			caller, err = s.tokens.identifyToken(access, token, canExpire && index == len(chain)-1)
 		}
 		switch {
 		case chain[index].IsProxy && !access.IsProxy(caller):

@@ -56,8 +56,8 @@ func (w *inlineWriter) tryPropose(stream *grpcserver.Stream, method string, requ
 		return false // The ordinary handler reports the error.
 	}
 	stream.DeferWork(&inlineWrite{
-		writer: w, stream: stream, method: method, request: request, caller: granted.caller, startTime: time.Now(),
-		stageStart: stage.StartSample(),
+		writer: w, stream: stream, method: method, request: request, access: granted.access, caller: granted.caller,
+		startTime: time.Now(), stageStart: stage.StartSample(),
 	})
 	return true
 }
@@ -68,6 +68,7 @@ type inlineWrite struct {
 	stream    *grpcserver.Stream
 	method    string
 	request   *pb.TxnRequest // nil once it is encoded.
+	access    *auth.State    // It has identified caller.
 	caller    auth.Identity
 	startTime time.Time
 	// stageStart is the start of the encoding, and later of the response.
@@ -100,9 +101,9 @@ func (w *inlineWrite) runTask(batch *grpcserver.Batch) {
 	case *mvcc.PendingTxn:
 		go w.completeReads(response)
 	case *pb.TxnResponse:
-		w.sendResponse(batch, w.selectResponse(response), w.err)
+		w.sendResponse(batch, w.selectResponse(response), w.writer.convertOutdatedDenial(w.stream, w.access, w.err))
 	default:
-		w.sendResponse(batch, nil, w.err)
+		w.sendResponse(batch, nil, w.writer.convertOutdatedDenial(w.stream, w.access, w.err))
 	}
 }
 

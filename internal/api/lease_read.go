@@ -40,8 +40,11 @@ func (s *leaseServer) handleTimeToLive(ctx context.Context, request *pb.LeaseTim
 	})
 }
 
-func (s *leaseServer) handleLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (any, error) {
+func (s *leaseServer) handleLeases(ctx context.Context, request *pb.LeaseLeasesRequest) (any, error) {
 	return s.serveRead(ctx, func(budget *limit.Reservation) (any, error) {
+		if err := s.checkKeys(ctx, request); err != nil { // The barrier can have added leases.
+			return nil, err
+		}
 		store := s.Backend.GetStore()
 		return buildLeaseResponse(budget, store.CountLeases(), func() proto.Message {
 			response := &pb.LeaseLeasesResponse{Header: s.newHeader()}

@@ -25,6 +25,18 @@ const (
 	DeferredAccess                   // The handler checks each of its watchers, renewals, transactions or calls.
 )
 
+// accessCheck says what keeps outdated users and roles from allowing a call. Every call is first checked against the
+// applied ones, and confirmDenial keeps those from denying it.
+type accessCheck uint8
+
+const (
+	checkAfterBarrier    accessCheck = iota // A barrier and a second check precede the handler. It is safe for any unary method.
+	checkAfterRead                          // The handler only reads, and a second check precedes each response.
+	checkAtApply                            // The command names its caller. For isReadRequest, this is checkAfterRead.
+	checkWithoutMajority                    // The call diagnoses or recovers a member, so the applied users decide.
+	checkInHandler                          // The method needs no identity, or consists of calls that pass the pipeline.
+)
+
 // lagRoute is the route of a call on a member that is not serving.
 type lagRoute uint8
 
@@ -66,6 +78,7 @@ const (
 // methodPolicy is what the pipeline needs to know about a method.
 type methodPolicy struct {
 	access      Access
+	check       accessCheck
 	onLag       lagRoute
 	onProxy     proxyRoute
 	onMigration migrationRoute
@@ -77,73 +90,79 @@ type methodPolicy struct {
 }
 
 // compositePolicy is for a method that consists of calls to its own server, each of which passes the pipeline.
-var compositePolicy = methodPolicy{access: DeferredAccess, onLag: serveOnLag, onProxy: handleLocally, mayBlock: true}
+var compositePolicy = methodPolicy{
+	access: DeferredAccess, check: checkInHandler, onLag: serveOnLag, onProxy: handleLocally, mayBlock: true,
+}
 
 // accessChangePolicy is for a change of users or roles. During a migration, they are a copy of those of etcd.
-var accessChangePolicy = methodPolicy{access: RootAccess, isAudited: true, onMigration: refuseCall}
+var accessChangePolicy = methodPolicy{access: RootAccess, check: checkAtApply, isAudited: true, onMigration: refuseCall}
 
 // methodPolicies has a row for each full method name. It is never modified.
 var methodPolicies = map[string]methodPolicy{
 	pb.KV_Range_FullMethodName: {
-		access: KeyAccess, onMigration: sendToEtcd, onProxy: handleIfPossible,
+		access: KeyAccess, check: checkAfterRead, onMigration: sendToEtcd, onProxy: handleIfPossible,
 	},
 	pb.KV_RangeStream_FullMethodName: {
-		access: KeyAccess, onMigration: sendToEtcd, onProxy: handleLocally, lifetime: endsByItself,
+		access: KeyAccess, check: checkAfterRead, onMigration: sendToEtcd, onProxy: handleLocally, lifetime: endsByItself,
 	},
 	pb.KV_Put_FullMethodName: {
-		access: KeyAccess, isWrite: true, onMigration: sendToEtcd, onProxy: handleIfPossible,
+		access: KeyAccess, check: checkAtApply, isWrite: true, onMigration: sendToEtcd, onProxy: handleIfPossible,
 	},
 	pb.KV_DeleteRange_FullMethodName: {
-		access: KeyAccess, isWrite: true, onMigration: sendToEtcd, onProxy: handleIfPossible,
+		access: KeyAccess, check: checkAtApply, isWrite: true, onMigration: sendToEtcd, onProxy: handleIfPossible,
 	},
 	pb.KV_Txn_FullMethodName: {
-		access: KeyAccess, isWrite: true, onMigration: sendToEtcd, onProxy: handleIfPossible,
+		access: KeyAccess, check: checkAtApply, isWrite: true, onMigration: sendToEtcd, onProxy: handleIfPossible,
 	},
-	pb.KV_Compact_FullMethodName: {access: RootAccess, isWrite: true, onMigration: sendToEtcd},
+	pb.KV_Compact_FullMethodName: {
+		access: RootAccess, check: checkAtApply, isWrite: true, onMigration: sendToEtcd,
+	},
 
 	pb.Watch_Watch_FullMethodName: {
-		access: DeferredAccess, onMigration: sendToEtcd, onProxy: handleLocally, isWatch: true,
+		access: DeferredAccess, check: checkAfterRead, onMigration: sendToEtcd, onProxy: handleLocally, isWatch: true,
 	},
 
-	pb.Lease_LeaseGrant_FullMethodName:      {access: UserAccess, onMigration: sendToEtcd},
-	pb.Lease_LeaseRevoke_FullMethodName:     {access: KeyAccess, onMigration: sendToEtcd},
-	pb.Lease_LeaseTimeToLive_FullMethodName: {access: KeyAccess, onMigration: sendToEtcd},
-	pb.Lease_LeaseLeases_FullMethodName:     {access: KeyAccess, onMigration: sendToEtcd},
+	pb.Lease_LeaseGrant_FullMethodName:      {access: UserAccess, check: checkAtApply, onMigration: sendToEtcd},
+	pb.Lease_LeaseRevoke_FullMethodName:     {access: KeyAccess, check: checkAtApply, onMigration: sendToEtcd},
+	pb.Lease_LeaseTimeToLive_FullMethodName: {access: KeyAccess, check: checkAfterRead, onMigration: sendToEtcd},
+	pb.Lease_LeaseLeases_FullMethodName:     {access: KeyAccess, check: checkAfterRead, onMigration: sendToEtcd},
 	pb.Lease_LeaseKeepAlive_FullMethodName: {
-		access: DeferredAccess, onMigration: sendToEtcd, onProxy: handleLocally,
+		access: DeferredAccess, check: checkAtApply, onMigration: sendToEtcd, onProxy: handleLocally,
 	},
 
 	pb.Cluster_MemberAdd_FullMethodName:     {access: RootAccess, isAudited: true},
 	pb.Cluster_MemberRemove_FullMethodName:  {access: RootAccess, isAudited: true},
 	pb.Cluster_MemberUpdate_FullMethodName:  {access: RootAccess, isAudited: true},
 	pb.Cluster_MemberPromote_FullMethodName: {access: RootAccess, isAudited: true},
-	pb.Cluster_MemberList_FullMethodName:    {access: UserAccess, onLag: serveOnRequest},
+	pb.Cluster_MemberList_FullMethodName:    {access: UserAccess, check: checkAfterRead, onLag: serveOnRequest},
 
-	pb.Maintenance_Alarm_FullMethodName:      {access: RootAccess, isAudited: true},
-	pb.Maintenance_Status_FullMethodName:     {access: UserAccess, onLag: serveOnLag},
-	pb.Maintenance_Defragment_FullMethodName: {access: RootAccess, onLag: refuseOnLag},
-	pb.Maintenance_Hash_FullMethodName:       {access: RootAccess, onLag: refuseOnLag},
-	pb.Maintenance_HashKV_FullMethodName:     {access: RootAccess, onLag: refuseOnLag},
+	pb.Maintenance_Alarm_FullMethodName:  {access: RootAccess, check: checkAtApply, isAudited: true},
+	pb.Maintenance_Status_FullMethodName: {access: UserAccess, check: checkWithoutMajority, onLag: serveOnLag},
+	pb.Maintenance_Defragment_FullMethodName: {
+		access: RootAccess, check: checkWithoutMajority, onLag: refuseOnLag,
+	},
+	pb.Maintenance_Hash_FullMethodName:   {access: RootAccess, check: checkWithoutMajority, onLag: refuseOnLag},
+	pb.Maintenance_HashKV_FullMethodName: {access: RootAccess, check: checkWithoutMajority, onLag: refuseOnLag},
 	pb.Maintenance_Snapshot_FullMethodName: {
-		access: RootAccess, isAudited: true, onLag: serveOnRequest, lifetime: endsAtShutdown,
+		access: RootAccess, check: checkAfterRead, isAudited: true, onLag: serveOnRequest, lifetime: endsAtShutdown,
 	},
 	pb.Maintenance_MoveLeader_FullMethodName: {access: RootAccess},
 	pb.Maintenance_Downgrade_FullMethodName:  {access: RootAccess},
 
-	pb.Auth_Authenticate_FullMethodName:         {access: PublicAccess, onLag: serveOnLag},
-	pb.Auth_AuthStatus_FullMethodName:           {access: PublicAccess},
-	pb.Auth_UserGet_FullMethodName:              {access: RootAccess},
-	pb.Auth_RoleGet_FullMethodName:              {access: RootAccess},
+	pb.Auth_Authenticate_FullMethodName:         {access: PublicAccess, check: checkInHandler, onLag: serveOnLag},
+	pb.Auth_AuthStatus_FullMethodName:           {access: PublicAccess, check: checkInHandler},
+	pb.Auth_UserGet_FullMethodName:              {access: RootAccess, check: checkAfterRead},
+	pb.Auth_RoleGet_FullMethodName:              {access: RootAccess, check: checkAfterRead},
 	pb.Auth_AuthEnable_FullMethodName:           accessChangePolicy,
 	pb.Auth_AuthDisable_FullMethodName:          accessChangePolicy,
 	pb.Auth_UserAdd_FullMethodName:              accessChangePolicy,
-	pb.Auth_UserList_FullMethodName:             {access: RootAccess},
+	pb.Auth_UserList_FullMethodName:             {access: RootAccess, check: checkAfterRead},
 	pb.Auth_UserDelete_FullMethodName:           accessChangePolicy,
 	pb.Auth_UserChangePassword_FullMethodName:   accessChangePolicy,
 	pb.Auth_UserGrantRole_FullMethodName:        accessChangePolicy,
 	pb.Auth_UserRevokeRole_FullMethodName:       accessChangePolicy,
 	pb.Auth_RoleAdd_FullMethodName:              accessChangePolicy,
-	pb.Auth_RoleList_FullMethodName:             {access: RootAccess},
+	pb.Auth_RoleList_FullMethodName:             {access: RootAccess, check: checkAfterRead},
 	pb.Auth_RoleDelete_FullMethodName:           accessChangePolicy,
 	pb.Auth_RoleGrantPermission_FullMethodName:  accessChangePolicy,
 	pb.Auth_RoleRevokePermission_FullMethodName: accessChangePolicy,
@@ -156,49 +175,65 @@ var methodPolicies = map[string]methodPolicy{
 	lockpb.Election_Observe_FullMethodName:  compositePolicy,
 	lockpb.Election_Resign_FullMethodName:   compositePolicy,
 
-	historypb.History_ListVersions_FullMethodName: {access: KeyAccess, onMigration: refuseCall},
-	historypb.History_ResolveTime_FullMethodName:  {access: UserAccess, onMigration: refuseCall},
-	historypb.History_Restore_FullMethodName:      {access: KeyAccess, isAudited: true, onMigration: refuseCall},
-	historypb.History_RestoreStream_FullMethodName: {
-		access: KeyAccess, isAudited: true, onMigration: refuseCall, lifetime: endsByItself,
+	historypb.History_ListVersions_FullMethodName: {
+		access: KeyAccess, check: checkAfterRead, onMigration: refuseCall,
 	},
-	historypb.History_GetRetention_FullMethodName: {access: UserAccess, onLag: refuseOnLag},
-	historypb.History_Purge_FullMethodName:        {access: RootAccess, isAudited: true, onMigration: refuseCall},
+	historypb.History_ResolveTime_FullMethodName: {
+		access: UserAccess, check: checkAfterRead, onMigration: refuseCall,
+	},
+	historypb.History_Restore_FullMethodName: {
+		access: KeyAccess, check: checkAtApply, isAudited: true, onMigration: refuseCall,
+	},
+	historypb.History_RestoreStream_FullMethodName: {
+		access: KeyAccess, check: checkAtApply, isAudited: true, onMigration: refuseCall, lifetime: endsByItself,
+	},
+	historypb.History_GetRetention_FullMethodName: {
+		access: UserAccess, check: checkAfterRead, onLag: refuseOnLag,
+	},
+	historypb.History_Purge_FullMethodName: {
+		access: RootAccess, check: checkAtApply, isAudited: true, onMigration: refuseCall,
+	},
 	historypb.History_Attest_FullMethodName: {
-		access: RootAccess, isAudited: true, onLag: serveOnLag, onProxy: refuseOnProxy,
+		access: RootAccess, check: checkWithoutMajority, isAudited: true, onLag: serveOnLag, onProxy: refuseOnProxy,
 	},
 	historypb.History_WatchBatches_FullMethodName: {
-		access: DeferredAccess, onMigration: refuseCall, onProxy: handleLocally, isWatch: true,
+		access: DeferredAccess, check: checkAfterRead, onMigration: refuseCall, onProxy: handleLocally, isWatch: true,
 	},
 
 	deltapb.Delta_Subscribe_FullMethodName: {
-		access: DeferredAccess, onMigration: refuseCall, onProxy: handleLocally, onLag: refuseOnLag,
+		access: DeferredAccess, check: checkAfterRead, onMigration: refuseCall, onProxy: handleLocally, onLag: refuseOnLag,
 	},
 	deltapb.Delta_ReadEvents_FullMethodName: {
-		access: KeyAccess, onMigration: refuseCall, onProxy: handleLocally, onLag: refuseOnLag,
+		access: KeyAccess, check: checkAfterRead, onMigration: refuseCall, onProxy: handleLocally, onLag: refuseOnLag,
 	},
 	deltapb.Delta_ExecuteTxns_FullMethodName: {
-		access: DeferredAccess, onMigration: refuseCall, onProxy: handleLocally, onLag: refuseOnLag,
+		access: DeferredAccess, check: checkAtApply, onMigration: refuseCall, onProxy: handleLocally, onLag: refuseOnLag,
 		lifetime: endsByItself,
 	},
 
-	migrationpb.Migration_GetState_FullMethodName:  {access: UserAccess},
-	migrationpb.Migration_ApplyStep_FullMethodName: {access: RootAccess, isAudited: true, lifetime: endsByItself},
+	migrationpb.Migration_GetState_FullMethodName: {access: UserAccess, check: checkAfterRead},
+	migrationpb.Migration_ApplyStep_FullMethodName: {
+		access: RootAccess, check: checkAtApply, isAudited: true, lifetime: endsByItself,
+	},
 
-	archivepb.Archive_GetPoint_FullMethodName:    {access: RootAccess, onMigration: refuseCall, mayBlock: true},
-	archivepb.Archive_ReadChanges_FullMethodName: {access: RootAccess, onMigration: refuseCall, mayBlock: true},
+	archivepb.Archive_GetPoint_FullMethodName: {
+		access: RootAccess, check: checkAfterRead, onMigration: refuseCall, mayBlock: true,
+	},
+	archivepb.Archive_ReadChanges_FullMethodName: {
+		access: RootAccess, check: checkAfterRead, onMigration: refuseCall, mayBlock: true,
+	},
 
-	versionpb.ClusterVersion_GetState_FullMethodName: {access: UserAccess},
+	versionpb.ClusterVersion_GetState_FullMethodName: {access: UserAccess, check: checkAfterRead},
 	versionpb.ClusterVersion_Finalize_FullMethodName: {access: RootAccess, isAudited: true},
 
 	grpc_health_v1.Health_Check_FullMethodName: {
-		access: PublicAccess, onLag: serveOnLag, onProxy: handleLocally,
+		access: PublicAccess, check: checkInHandler, onLag: serveOnLag, onProxy: handleLocally,
 	},
 	grpc_health_v1.Health_List_FullMethodName: {
-		access: PublicAccess, onLag: serveOnLag, onProxy: handleLocally,
+		access: PublicAccess, check: checkInHandler, onLag: serveOnLag, onProxy: handleLocally,
 	},
 	grpc_health_v1.Health_Watch_FullMethodName: {
-		access: PublicAccess, onLag: serveOnLag, onProxy: handleLocally,
+		access: PublicAccess, check: checkInHandler, onLag: serveOnLag, onProxy: handleLocally,
 	},
 }
 
@@ -211,11 +246,16 @@ func ListMethodAccess() map[string]Access {
 	return classes
 }
 
-// requirePolicies panics unless each of methods has a row with an access class.
+// requirePolicies panics unless each of methods has a row with an access class, and each stream has an
+// accessCheck that the pipeline implements for streams.
 func requirePolicies(methods []grpc.StreamServerInfo) {
 	for _, method := range methods {
-		if methodPolicies[method.FullMethod].access == 0 {
+		policy := methodPolicies[method.FullMethod]
+		if policy.access == 0 {
 			panic("methodPolicies has no row for " + method.FullMethod)
+		}
+		if policy.check == checkAfterBarrier && (method.IsClientStream || method.IsServerStream) {
+			panic("methodPolicies has checkAfterBarrier for the stream " + method.FullMethod)
 		}
 	}
 }

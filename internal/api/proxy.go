@@ -68,8 +68,9 @@ func (s proxyRouter) routeUnary(
 	response, err := s.forwardInOrder(ctx, method, request)
 	if method == pb.Auth_Authenticate_FullMethodName && err == nil {
 		// The token is new, whatever issue time the member's clock has given it, so this counts as a use.
-		token := decodeLeniently[pb.AuthenticateResponse](response.(mem.BufferSlice)).GetToken()
-		_, _ = s.tokens.identifyToken(s.Backend.GetStore().GetAccess(), token, false) // Its first call fails likewise.
+		login := &pb.AuthenticateResponse{}
+		_ = proto.Unmarshal(response.(mem.BufferSlice).Materialize(), login) // The client reports the error.
+		s.tokens.recordNewToken(s.Backend.GetStore().GetAccess(), login.Token)
 	}
 	return response, err
 }

@@ -56,15 +56,17 @@ type renewalCall struct {
 	// wake signals the end of an attempt.
 	wake chan struct{}
 	// pending holds the renewals whose response is not sent, in request order.
-	pending                  []*renewal
-	etcdQueue, proposalQueue renewalQueue
+	pending                               []*renewal
+	denialQueue, etcdQueue, proposalQueue renewalQueue
 }
 
 // renewal is one request of a renewalCall, and the context of its attempts.
 type renewal struct {
 	context.Context
-	call      *renewalCall
-	request   *pb.LeaseKeepAliveRequest
+	call    *renewalCall
+	request *pb.LeaseKeepAliveRequest
+	// chain has the credentials of a renewal of a shared stream.
+	chain     []auth.Credentials
 	caller    auth.Identity
 	startTime time.Time
 	// attemptCount belongs to the call's handler.
@@ -127,7 +129,9 @@ func (s *service) serveRenewals(stream pb.Lease_LeaseKeepAliveServer) error {
 	call.guard = s.newAccessGuard(call.ctx, pb.Lease_LeaseKeepAlive_FullMethodName)
 	if !call.isShared() {
 		// The denial answers the first renewal, as in etcd. Before that, clientv3 would report only io.EOF.
-		_ = call.guard.confirmKeys(nil)
+		if err := call.guard.confirmKeys(nil); call.canDenyRenewals() && !auth.IsDenial(err) && err != nil {
+			return err
+		}
 	}
 	if s.Proxy == nil && s.canRelayRenewals(call.ctx) {
 		call.maxAttemptCount++
@@ -191,13 +195,35 @@ func (c *renewalCall) startRenewal(request *pb.LeaseKeepAliveRequest) {
 	}
 	c.pending = append(c.pending, started)
 	c.unansweredRenewalCount.Add(1)
-	granted := c.identifyRenewal(request)
+	started.chain = c.replaceCallerFields(request)
+	if granted := c.identifyRenewal(started.chain); granted.err != nil && c.isShared() && c.canDenyRenewals() {
+		c.denialQueue.addRenewal(started, c.confirmDenials)
+	} else {
+		c.routeRenewal(started, granted)
+	}
+	c.startFallbackIfDue(started)
+}
+
+// confirmDenials is confirmDenial for the renewals of a shared stream, whose callers are not known at its start.
+func (c *renewalCall) confirmDenials(renewals []*renewal) {
+	barrierErr := c.waitForAccessBarrier(c.ctx, accessBarrierTimeout)
+	for _, r := range renewals {
+		if granted := c.identifyRenewal(r.chain); granted.err != nil && barrierErr != nil {
+			r.finishAttempt(nil, errUnconfirmedDenial)
+		} else {
+			c.routeRenewal(r, granted)
+		}
+	}
+}
+
+// routeRenewal starts the first attempt of started, or denies it.
+func (c *renewalCall) routeRenewal(started *renewal, granted grant) {
 	started.caller = granted.caller
 	switch {
 	case granted.err != nil && c.canDenyRenewals():
-		started.finishAttempt(newDeniedRenewal(request, granted.err), nil)
+		started.finishAttempt(newDeniedRenewal(started.request, granted.err), nil)
 	case c.Proxy != nil:
-		c.Renewer.RenewLease(started, request, started.finishAttempt)
+		c.Renewer.RenewLease(started, started.request, started.finishAttempt)
 	case !c.Backend.GetStatus().IsServing:
 		started.finishAttempt(nil, errNotServing)
 	case c.Backend.GetStore().IsMigrating():
@@ -205,7 +231,6 @@ func (c *renewalCall) startRenewal(request *pb.LeaseKeepAliveRequest) {
 	default:
 		c.proposalQueue.addRenewal(started, c.proposeRenewals)
 	}
-	c.startFallbackIfDue(started)
 }
 
 // proposeRenewals blocks while consensus waits for its disk.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -30,9 +31,8 @@ func (c *renewalCall) canDenyRenewals() bool {
 	return c.Backend.GetStatus().IsServing && (c.Proxy == nil || !c.isShared())
 }
 
-// identifyRenewal returns the caller of request, whose unknown fields it replaces by those for the next server.
-func (c *renewalCall) identifyRenewal(request *pb.LeaseKeepAliveRequest) grant {
-	var chain []auth.Credentials
+// replaceCallerFields returns the credentials of request, whose unknown fields it replaces by those for the next server.
+func (c *renewalCall) replaceCallerFields(request *pb.LeaseKeepAliveRequest) (chain []auth.Credentials) {
 	isShared := c.isShared()
 	for fields := (protofield.Reader{Remaining: request.ProtoReflect().GetUnknown()}); isShared && fields.ReadField(); {
 		if fields.Number == renewalCallerField {
@@ -54,8 +54,14 @@ func (c *renewalCall) identifyRenewal(request *pb.LeaseKeepAliveRequest) grant {
 		}
 	}
 	request.ProtoReflect().SetUnknown(encoded)
-	if !isShared {
-		return *c.guard.getGrant()
+	return chain
+}
+
+// identifyRenewal takes a result of replaceCallerFields.
+func (c *renewalCall) identifyRenewal(chain []auth.Credentials) grant {
+	// Only the guard knows whether the token of the stream had expired at its start.
+	if granted := *c.guard.getGrant(); !c.isShared() || errors.Is(granted.err, auth.ErrUntrustedProxy) {
+		return granted
 	}
 	access := c.Backend.GetStore().GetAccess()
 	if !access.NeedsIdentity() {

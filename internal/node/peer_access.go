@@ -27,8 +27,12 @@ func (i *instance) serveAccess(writer http.ResponseWriter, _ *http.Request) {
 	_, _ = writer.Write(encoded)
 }
 
-// fetchNewestAccess returns the newest users and roles among the members at peerURLs that answer before ctx ends.
+// fetchNewestAccess returns the newest users and roles among the members at peerURLs that answer before ctx ends,
+// or nil if there are some and none does.
 func (n *node) fetchNewestAccess(ctx context.Context, peerURLs []url.URL, clusterID uint64) *auth.State {
+	if len(peerURLs) == 0 {
+		return auth.Initial
+	}
 	answers := make(chan *auth.State)
 	for _, peerURL := range peerURLs {
 		go func() {
@@ -39,9 +43,9 @@ func (n *node) fetchNewestAccess(ctx context.Context, peerURLs []url.URL, cluste
 			answers <- access
 		}()
 	}
-	newest := auth.Initial
+	var newest *auth.State
 	for range peerURLs {
-		if access := <-answers; access != nil && access.GetSequence() > newest.GetSequence() {
+		if access := <-answers; newest == nil || access != nil && access.GetSequence() > newest.GetSequence() {
 			newest = access
 		}
 	}
@@ -58,6 +62,9 @@ func (n *node) fetchAccess(ctx context.Context, accessURL string) (*auth.State, 
 		return nil, err
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusNotFound {
+		return auth.Initial, nil // No cluster has users beside a member of c534272, which lacks the route.
+	}
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("status is %s, expected 200", response.Status)
 	}

@@ -168,22 +168,34 @@ func (f *fixture) newGRPCSender(url string, from caller) sender {
 	ctx, connection := f.dialServer(url, from)
 	ctx = metadata.AppendToOutgoingContext(ctx, rpcmeta.AcceptsZstdKey, "true", rpcmeta.LinkKey, rpcmeta.ClientLink)
 	return func(method string, request proto.Message) error {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
-		if err != nil {
-			return err
-		}
-		descriptor := findMethod(f.T, method)
-		_ = stream.SendMsg(request) // RecvMsg reports the error.
-		if !descriptor.IsStreamingClient() || !descriptor.IsStreamingServer() {
-			_ = stream.CloseSend()
-		}
-		response := newMessage(f.T, descriptor.Output())
+		return sendRequest(ctx, f.T, connection, method, request, func(proto.Message) bool { return false })
+	}
+}
+
+// sendRequest returns the error of a call or of a response. It receives responses while needsNext returns true.
+func sendRequest(
+	ctx context.Context, t *testing.T, connection *grpc.ClientConn, method string, request proto.Message,
+	needsNext func(response proto.Message) bool,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
+	if err != nil {
+		return err
+	}
+	descriptor := findMethod(t, method)
+	_ = stream.SendMsg(request) // RecvMsg reports the error.
+	if !descriptor.IsStreamingClient() || !descriptor.IsStreamingServer() {
+		_ = stream.CloseSend()
+	}
+	for {
+		response := newMessage(t, descriptor.Output())
 		if err := stream.RecvMsg(response); err != nil {
 			return err
 		}
-		return findEmbeddedError(response)
+		if err := findEmbeddedError(response); err != nil || !needsNext(response) {
+			return err
+		}
 	}
 }
 

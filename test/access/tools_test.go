@@ -1,6 +1,7 @@
 package access
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -214,4 +215,32 @@ func TestMemberWithEmptyDiskChecksRecoveryAgainstUsersOfPeers(t *testing.T) {
 	f.root = f.newClient("root", wiped.ClientURL)
 	err = attest(f.newTokenCaller("root"))
 	require.False(t, auth.IsDenial(err), err)
+}
+
+func TestMemberThatReachesNoPeerRefusesAttestation(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{MemberCount: 3})
+	outdated := f.Members[0]
+	require.NoError(t, outdated.Stop())
+	f.root = f.newClient("root", f.GetEndpoints()[1:]...)
+	processtest.WaitUntilSucceeds(t, func() error { return f.PutNewKey(f.Context, f.root) })
+	f.addUsers()
+	f.enableAuthentication()
+	f.ApplyToEach((*localcluster.Member).Kill, f.Members[1:]...)
+	copyDirectory := filepath.Join(t.TempDir(), "copy")
+	require.NoError(t, os.Rename(outdated.DataDirectory, copyDirectory))
+	processtest.CopyDirectory(t, copyDirectory, outdated.DataDirectory)
+	require.NoError(t, outdated.Start())
+
+	ctx, connection := f.dialServer(outdated.ClientURL, caller{})
+	history := historypb.NewHistoryClient(connection)
+	processtest.WaitUntilSucceeds(t, func() error {
+		response, err := history.Attest(ctx, &historypb.AttestRequest{Describe: true})
+		if err == nil && !response.Evidence.WaitsForDisk {
+			err = errors.New("the member does not wait for an attestation")
+		}
+		return err
+	})
+	_, err := history.Attest(ctx, &historypb.AttestRequest{DiskNotRestored: true})
+	require.ErrorContains(t, err, "this member reaches no other")
 }
