@@ -38,6 +38,7 @@ spec:
         - --peer-key-file=/etc/kubernetes/pki/etcd/peer.key
         - --peer-trusted-ca-file=/etc/kubernetes/pki/etcd/ca.crt
         - --peer-client-cert-auth=true
+        # Before "etcdctl auth enable", add --peer-cert-allowed-cn=cp1,cp2,cp3, because clients have the same authority.
         - --watch-progress-notify-interval=5s
         - --history-retention=1h
       resources:

@@ -71,6 +71,11 @@ func (s *authServer) readAccess(ctx context.Context) (*auth.State, error) {
 }
 
 func (s *authServer) AuthEnable(ctx context.Context, _ *pb.AuthEnableRequest) (*pb.AuthEnableResponse, error) {
+	if s.CheckPeerRestriction != nil && !s.Backend.GetStore().GetAccess().IsEnabled() {
+		if err := s.CheckPeerRestriction(); err != nil {
+			return nil, err
+		}
+	}
 	header, err := s.executeChange(ctx, &accesspb.Change{Action: accesspb.Change_ENABLE})
 	return &pb.AuthEnableResponse{Header: header}, err
 }

@@ -44,7 +44,7 @@ func (s *service) authorizeUnary(
 			err = checkAccess()
 		}
 	case !access.IsEnabled():
-		err = s.checkRecoveryRequest(ctx, method, request)
+		err = s.checkRecoveryCall(ctx, method, request)
 	case policy.check == checkWithoutMajority && policy.access == RootAccess && s.Proxy == nil:
 		_ = s.tryAccessBarrier(ctx, accessBarrierTimeout)
 		err = checkAccess()

@@ -34,13 +34,9 @@ func (s *service) getRecoveryAccess(ctx context.Context) (access *auth.State, is
 	return applied, fetched == nil
 }
 
-// checkRecoveryCall is checkRecoveryRequest for a stream.
-func (s *service) checkRecoveryCall(ctx context.Context, method string) error {
-	return s.checkRecoveryRequest(ctx, method, nil)
-}
-
-// checkRecoveryRequest checks an attestation or a rescue backup against getRecoveryAccess, and accepts other calls.
-func (s *service) checkRecoveryRequest(ctx context.Context, method string, request any) error {
+// checkRecoveryCall checks an attestation or a rescue backup against getRecoveryAccess, and accepts other calls.
+// request is nil for a stream.
+func (s *service) checkRecoveryCall(ctx context.Context, method string, request any) error {
 	if policy := methodPolicies[method]; policy.access != RootAccess || policy.onLag.needsService(ctx) {
 		return nil
 	}
@@ -49,6 +45,10 @@ func (s *service) checkRecoveryRequest(ctx context.Context, method string, reque
 	// A statement takes effect when the others return, whereas a rescue reveals only what every client could read.
 	if statement, isAttest := request.(*historypb.AttestRequest); isAttest && !statement.Describe && isIsolated && s.hasOtherVoters() {
 		err = errNoPeerAnswered
+		if !statement.MembersLost && !s.Member.GetAttestEvidence().WaitsForDisk {
+			// The refusal of an empty statement says why this one would not help either.
+			err = cmp.Or(s.Member.Attest(ctx, &historypb.AttestRequest{}), err)
+		}
 	}
 	return cmp.Or(ctx.Err(), err) // An ended ctx has cut the fetch short.
 }

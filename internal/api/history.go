@@ -12,6 +12,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/api/limit"
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -95,8 +96,9 @@ func (s *historyServer) checkRestoreSize(merged, message *historypb.RestoreWrite
 
 func (s *historyServer) executeRestore(ctx context.Context, request *historypb.RestoreRequest) (any, error) {
 	err := s.prepareRead(ctx, false)
+	granted := s.identifyCaller(grpcserver.GetStream(ctx), false)
 	if err == nil {
-		err = s.checkKeys(ctx, request)
+		err = s.checkRequest(granted, KeyAccess, request)
 	}
 	if err != nil {
 		return nil, err
@@ -111,7 +113,7 @@ func (s *historyServer) executeRestore(ctx context.Context, request *historypb.R
 	}
 	var command []byte
 	response, budget, err := readWithBudget(ctx, s.service, func(budget *limit.Reservation) (planned any, err error) {
-		planned, command, err = s.Backend.GetStore().PlanRestore(request, budget)
+		planned, command, err = s.Backend.GetStore().PlanRestoreWithPermissions(request, budget, granted.permissions)
 		return planned, err
 	})
 	defer budget.ReleaseMemory()

@@ -122,7 +122,7 @@ func (i *interceptor) interceptStream(
 		err = i.confirmDenial(stream.Context(), info.FullMethod, nil, guarded.guard.checkStream)
 	}
 	if err == nil && !guarded.startAccess.IsEnabled() {
-		err = i.checkRecoveryCall(stream.Context(), info.FullMethod)
+		err = i.checkRecoveryCall(stream.Context(), info.FullMethod, nil)
 	}
 	if i.needsRenewalHeartbeats(stream.Context(), info.FullMethod, err) {
 		done := make(chan error, 1)

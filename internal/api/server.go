@@ -84,8 +84,11 @@ type Config struct {
 	ProgressNotifyInterval time.Duration
 	// Memory bounds the requests and responses in memory.
 	Memory membudget.Budget
-	// FetchPeerAccess returns the newest users and roles that a reachable member has applied. It is nil on a proxy.
+	// FetchPeerAccess returns the newest users and roles that a reachable member has applied, or nil if none answers.
+	// It is nil on a proxy.
 	FetchPeerAccess func(context.Context) *auth.State
+	// CheckPeerRestriction, if set, fails if clients could bypass authentication through a peer listener.
+	CheckPeerRestriction func() error
 	// These are GetEpoch and RecordRefusal of grpcserver.ShedConfig.
 	GetShedEpoch   func() uint64
 	RecordShedCall func()

@@ -18,15 +18,16 @@ type Permissions struct {
 }
 
 var (
-	allKeys      = kv.RangeSet{{}}
-	unrestricted = &Permissions{isRoot: true, Readable: allKeys, Writable: allKeys}
+	allKeys = kv.RangeSet{{}}
+	// Unrestricted allows everything.
+	Unrestricted = &Permissions{isRoot: true, Readable: allKeys, Writable: allKeys}
 	// unknownUser has a certificate whose name is no user.
 	unknownUser = &Permissions{}
 )
 
 func (s *State) mergeRoles(holder *accesspb.User) *Permissions {
 	if hasRole(holder, RootRole) {
-		return unrestricted
+		return Unrestricted
 	}
 	var readable, writable []kv.Range
 	if hasRole(holder, ProxyRole) {

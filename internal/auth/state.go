@@ -100,7 +100,7 @@ func (u *user) isCurrent(caller Identity) bool {
 // GetPermissions returns what caller may do. It fails if authentication is enabled and caller is not authenticated.
 func (s *State) GetPermissions(caller Identity) (*Permissions, error) {
 	if !s.IsEnabled() {
-		return unrestricted, nil
+		return Unrestricted, nil
 	}
 	switch found := s.users[caller.User]; {
 	case found != nil && found.isCurrent(caller):

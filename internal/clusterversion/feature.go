@@ -72,6 +72,8 @@ const (
 
 // The features of version 6.
 const (
+	// RestorePermissions checks the permissions for each step of a restore: a value that is a delta, and a lease.
+	RestorePermissions = Feature(V6)
 	// PutOnlyBlocks lets an archiver mark the blocks of a table that have no deletion.
 	PutOnlyBlocks = Feature(V6)
 	// JumpNotice makes the jump after a loss keep the revisions up to that of the commit notice with which its entry starts.

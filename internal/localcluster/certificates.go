@@ -55,10 +55,21 @@ func (a *Authority) IssueCertificate(directory string) (CertificateFiles, error)
 // IssueNamedCertificate is IssueCertificate with the given subject. Each of hosts, a DNS name or an IP address,
 // becomes a subject alternative name.
 func (a *Authority) IssueNamedCertificate(directory, commonName string, hosts ...string) (CertificateFiles, error) {
+	return a.issueCertificate(directory, commonName, hosts, x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
+}
+
+// IssueClientCertificate is IssueNamedCertificate without the server usage.
+func (a *Authority) IssueClientCertificate(directory, commonName string, hosts ...string) (CertificateFiles, error) {
+	return a.issueCertificate(directory, commonName, hosts, x509.ExtKeyUsageClientAuth)
+}
+
+func (a *Authority) issueCertificate(
+	directory, commonName string, hosts []string, usages ...x509.ExtKeyUsage,
+) (CertificateFiles, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: commonName},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+		ExtKeyUsage: usages,
 	}
 	for _, host := range hosts {
 		address := net.ParseIP(host)

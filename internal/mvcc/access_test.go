@@ -1,6 +1,7 @@
 package mvcc_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -107,4 +108,44 @@ func TestRevocationTakesEffectWithinItsBatch(t *testing.T) {
 	results := f.applyBatch(put, f.AddHeader(deletion, auth.Identity{User: auth.RootUser}), put)
 	require.NoError(t, results[0].Err)
 	require.ErrorIs(t, results[2].Err, rpctypes.ErrGRPCPermissionDenied)
+}
+
+func TestRestoreNeedsPermissionForLeaseOfSource(t *testing.T) {
+	f := newAccessFixture(t)
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V6))
+	f.execute(f.AddHeader(encodeOperations(t, newDelete("a1", "a3")), tenantCaller))
+	permissions, err := f.GetAccess().GetPermissions(tenantCaller)
+	require.NoError(t, err)
+	for key, expected := range map[string]error{"a1": nil, "a2": rpctypes.ErrGRPCPermissionDenied} {
+		request := &historypb.RestoreRequest{Key: []byte(key), Source: &historypb.RestoreRequest_Revision{Revision: 3}}
+		_, _, err := f.PlanRestoreWithPermissions(request, mvcc.NewUnsharedBudget(), permissions)
+		require.ErrorIs(t, err, expected, key)
+		_, command, err := f.PlanRestore(request, mvcc.NewUnsharedBudget())
+		require.NoError(t, err)
+		require.ErrorIs(t, f.applyBatch(f.AddHeader(command, tenantCaller))[0].Err, expected, key)
+	}
+}
+
+func TestRestoreOfDeltaNeedsWritePermissionAtApply(t *testing.T) {
+	for version, expected := range map[clusterversion.Version]error{
+		clusterversion.V5: nil, clusterversion.V6: rpctypes.ErrGRPCPermissionDenied,
+	} {
+		f, value := newAccessFixture(t), strings.Repeat("unchanged part of the value, ", 100)
+		f.execute(mvcc.EncodeClusterVersion(version))
+		f.execute(f.AddHeader(encodeOperations(t, newPut("a", value)), tenantCaller))
+		revision := int64(f.GetRevision())
+		write := &historypb.RestoreWrite{
+			Key: []byte("a"), ExpectedModRevision: revision, Action: &historypb.RestoreWrite_Value{Value: []byte(value + "suffix")},
+		}
+		_, command, err := f.PlanRestore(&historypb.RestoreRequest{Source: &historypb.RestoreRequest_Writes{
+			Writes: &historypb.RestoreWrites{SourceRevision: revision, Writes: []*historypb.RestoreWrite{write}},
+		}}, mvcc.NewUnsharedBudget())
+		require.NoError(t, err)
+		require.Less(t, len(command), len(value)/2, "the value is no delta")
+		f.execute(f.AddHeader(mvcc.EncodeAccessChange(&accesspb.Change{
+			Action: accesspb.Change_GRANT_PERMISSION, Role: []byte(tenantCaller.User),
+			Permission: &accesspb.Permission{Type: int32(authpb.Permission_READ), Key: []byte("a"), RangeEnd: []byte("b")},
+		}), auth.Identity{User: auth.RootUser}))
+		require.ErrorIs(t, f.applyBatch(f.AddHeader(command, tenantCaller))[0].Err, expected, version)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -22,6 +23,13 @@ import (
 // that of a plan made at the command's position in the log. The command requires cluster version 3.
 func (s *Store) PlanRestore(
 	request *historypb.RestoreRequest, budget Budget,
+) (response *historypb.RestoreResponse, command []byte, err error) {
+	return s.PlanRestoreWithPermissions(request, budget, auth.Unrestricted)
+}
+
+// PlanRestoreWithPermissions is PlanRestore for a caller who may send request, but may not use every lease.
+func (s *Store) PlanRestoreWithPermissions(
+	request *historypb.RestoreRequest, budget Budget, permissions *auth.Permissions,
 ) (response *historypb.RestoreResponse, command []byte, err error) {
 	// The field may be a guard, without which the restore would overwrite what the client meant to keep.
 	if err := checkKnownFields(request); err != nil {
@@ -37,6 +45,9 @@ func (s *Store) PlanRestore(
 		err = plan.addWrites(budget)
 	} else {
 		err = plan.addRange(budget)
+	}
+	if err == nil {
+		err = auth.Require(plan.isAllowedFor(permissions))
 	}
 	if err != nil {
 		return nil, nil, err

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/internal/auth"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
@@ -123,7 +124,23 @@ func (a *applier) planRestoreCommand(payload []byte) (*restorePlan, error) {
 			return nil, err
 		}
 	}
-	return plan, nil
+	if a.clusterVersion.Has(clusterversion.RestorePermissions) {
+		err = a.authorizeCaller(plan.isAllowedFor)
+	}
+	return plan, err
+}
+
+// isAllowedFor completes auth.Permissions.CanRestore, which sees neither a write whose value is a delta nor the leases to
+// which the steps attach their keys.
+func (p *restorePlan) isAllowedFor(permissions *auth.Permissions) bool {
+	for index := range p.steps {
+		step := &p.steps[index]
+		isAttached := step.source.Exists() && !step.isLeaseExpired
+		if !permissions.CanWrite(step.key, nil, false) || isAttached && !permissions.CanUseLease(int64(step.source.Lease), p.leases) {
+			return false
+		}
+	}
+	return true
 }
 
 // listRangeTargets returns the sorted union of keys and the keys of the range that changed after planRevision.

@@ -54,6 +54,7 @@ type instance struct {
 	grpcQueue *connectionQueue
 	// foreignContacts carries the peer URLs of members of other clusters that tried to connect.
 	foreignContacts chan []string
+	isFounder       bool
 }
 
 // runInstance establishes the member's identity and serves until ctx ends or the replica stops.
@@ -109,6 +110,7 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 	n.registerSetupMetrics(registry)
 	n.peerTLS.registerMetrics(registry, "peer")
 	current := &instance{peerMux: http.NewServeMux(), grpcQueue: newConnectionQueue(), foreignContacts: make(chan []string, 1)}
+	current.isFounder = identity.IsFounder
 	// The transport calls its handler only for connections from peerMux, which is not served before Open returns.
 	current.transport = transport.New(transport.Config{
 		ClusterID:         identity.Cluster.ID,
@@ -183,8 +185,8 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 	current.server = n.newAPIServer(api.Config{
 		Backend: current.Replica, Member: current.Replica, Admission: current.GetAdmission(), Registry: registry,
 		Forwarder: current.peers, Etcd: current.etcd, Renewer: current.renewer,
-		ReturnedRevisions: &n.returnedRevisions,
-		GetShedEpoch:      n.config.selectShedEpoch(current.Replica), RecordShedCall: current.Replica.GetConsensus().RecordShedCall,
+		ReturnedRevisions: &n.returnedRevisions, CheckPeerRestriction: n.checkSeparateAuthority,
+		GetShedEpoch: n.config.selectShedEpoch(current.Replica), RecordShedCall: current.Replica.GetConsensus().RecordShedCall,
 		FetchPeerAccess: func(ctx context.Context) *auth.State {
 			return n.fetchNewestAccess(ctx, current.peers.Config.ListEndpoints(), identity.Cluster.ID)
 		},

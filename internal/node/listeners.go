@@ -82,7 +82,7 @@ func (n *node) startListeners() (closeAll func(), err error) {
 				ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 			}
 			router := &connectionRouter{logger: logger, limit: group.limit, httpQueue: newConnectionQueue(), acceptsPlaintext: isShared}
-			router.rejectionLog.Interval = rejectionLogInterval
+			router.rejectionLog.Interval, router.verifyPeer = rejectionLogInterval, n.verifyPeer
 			if usesTLS(listenURL) {
 				router.certificates = group.certificates
 			}
@@ -141,6 +141,7 @@ type connectionRouter struct {
 	acceptsPlaintext bool
 	grpcInstance     *atomic.Pointer[instance]
 	grpcPrefix       string // Starts a connection for the gRPC server. Empty if the listener serves only HTTP.
+	verifyPeer       func(context.Context, *instance) error
 	httpQueue        *connectionQueue
 	limit            connectionLimit
 	logger           *slog.Logger
@@ -195,39 +196,60 @@ func (r *connectionRouter) routeConnection(accepted net.Conn) {
 
 func (r *connectionRouter) serveGRPCConnection(connection net.Conn) {
 	current := r.grpcInstance.Load()
-	if current != nil {
-		current.grpcQueue.push(connection)
-	} else {
+	if current == nil {
 		_ = connection.Close()
+		return
 	}
+	if r.grpcPrefix == forwardingPrefix {
+		if err := r.verifyPeer(addTLSState(context.Background(), connection), current); err != nil {
+			r.rejectConnection(connection, err)
+			return
+		}
+	}
+	current.grpcQueue.push(connection)
 }
 
 // delegateToInstance returns a handler that passes requests to the one that getHandler selects from the instance in
-// source. Without an instance, the member is live but not ready.
+// source.
 func delegateToInstance(source *atomic.Pointer[instance], getHandler func(*instance) http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch current := source.Load(); {
-		case current != nil:
+		if current := source.Load(); current != nil {
 			getHandler(current).ServeHTTP(writer, request)
-		case request.URL.Path == "/livez":
-			_, _ = io.WriteString(writer, "ok\n")
-		default:
-			http.Error(writer, "this member is starting", http.StatusServiceUnavailable)
+		} else {
+			serveWithoutInstance(writer, request)
 		}
 	})
 }
 
+// serveWithoutInstance reports that the member is live but not ready.
+func serveWithoutInstance(writer http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == "/livez" {
+		_, _ = io.WriteString(writer, "ok\n")
+	} else {
+		http.Error(writer, "this member is starting", http.StatusServiceUnavailable)
+	}
+}
+
+// newPeerHandler verifies each request, because a connection can outlast the state in which it was accepted.
 func (n *node) newPeerHandler(url.URL) http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("GET "+bootstrap.Path, n.agent)
-	instanceHandler := delegateToInstance(&n.peerInstance, func(current *instance) http.Handler { return current.peerMux })
-	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == transport.Path && n.peerInstance.Load() == nil {
-			n.agent.RecordContact(transport.GetSenderURLs(request.Header))
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		current := n.peerInstance.Load()
+		if err := n.verifyPeer(request.Context(), current); err != nil {
+			http.Error(writer, err.Error(), http.StatusForbidden)
+			return
 		}
-		instanceHandler.ServeHTTP(writer, request)
+		switch {
+		case request.URL.Path == bootstrap.Path:
+			n.agent.ServeHTTP(writer, request)
+		case current != nil:
+			current.peerMux.ServeHTTP(writer, request)
+		default:
+			if request.URL.Path == transport.Path {
+				n.agent.RecordContact(transport.GetSenderURLs(request.Header))
+			}
+			serveWithoutInstance(writer, request)
+		}
 	})
-	return mux
 }
 
 func (n *node) newClientHandler(url.URL) http.Handler {

@@ -34,8 +34,7 @@ type tlsReloader struct {
 	config   *tls.Config
 	// dialCertificate is the certificate that config presents to servers. Its Leaf is nil if there is none.
 	dialCertificate *tls.Certificate
-	// authorityExpiry is that of the last trusted authority to expire, because the file can keep replaced ones.
-	authorityExpiry time.Time
+	authorities     []*x509.Certificate
 }
 
 func newTLSReloader(settings TLSSettings, logger *slog.Logger) (*tlsReloader, error) {
@@ -142,22 +141,33 @@ func (r *tlsReloader) registerMetrics(registerer prometheus.Registerer, role str
 	})
 	if r.settings.TrustedCAFile != "" {
 		registerExpiry(role+" authority", func() int64 {
-			r.getConfigAndDialLeaf() // It reloads the files.
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			return r.authorityExpiry.Unix()
+			var expiry time.Time
+			for _, authority := range r.listAuthorities() { // The file can keep replaced ones.
+				if authority.NotAfter.After(expiry) {
+					expiry = authority.NotAfter
+				}
+			}
+			return expiry.Unix()
 		})
 	}
 }
 
-// findLastExpiry returns the latest expiry of the PEM certificates in content.
-func findLastExpiry(content []byte) (expiry time.Time) {
+// listAuthorities returns the current content of TrustedCAFile.
+func (r *tlsReloader) listAuthorities() []*x509.Certificate {
+	r.getConfigAndDialLeaf() // It reloads the files.
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.authorities
+}
+
+// parseCertificates skips the PEM blocks of content that are no certificates.
+func parseCertificates(content []byte) (certificates []*x509.Certificate) {
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
-		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil && certificate.NotAfter.After(expiry) {
-			expiry = certificate.NotAfter
+		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil {
+			certificates = append(certificates, certificate)
 		}
 	}
-	return expiry
+	return certificates
 }
 
 func (r *tlsReloader) reloadFiles() (isChanged bool, err error) {
@@ -171,7 +181,7 @@ func (r *tlsReloader) reloadFiles() (isChanged bool, err error) {
 	}
 	r.contents = contents
 	if err = r.loadConfig(); err == nil {
-		r.authorityExpiry = findLastExpiry(contents[len(contents)-1])
+		r.authorities = parseCertificates(contents[len(contents)-1])
 	}
 	return true, err
 }

@@ -31,6 +31,8 @@ const (
 	// Each of these leases has one key, below ownPrefix and below otherPrefix.
 	ownLease, otherLease = 1, 2
 	password             = "pass:word"
+	// peerNameFlag tells the members of a cluster with TLS from its clients.
+	peerNameFlag = "--peer-cert-allowed-cn=localhost"
 )
 
 // fixture is a cluster of revstore or etcd with the users root, tenant and proxy.
@@ -44,6 +46,9 @@ type fixture struct {
 
 func startFixture(t *testing.T, config localcluster.Config) *fixture {
 	config.ExtraFlags = append(config.ExtraFlags, "--bcrypt-cost=4")
+	if config.TLS {
+		config.ExtraFlags = append(config.ExtraFlags, peerNameFlag)
+	}
 	f := &fixture{Fixture: processtest.StartCluster(t, config)}
 	f.root = f.newClient("root", f.GetEndpoints()...)
 	return f

@@ -87,7 +87,9 @@ func findHexID(t *testing.T, output string) string {
 func TestEtcdctl(t *testing.T) {
 	t.Parallel()
 	path := clustertest.FindTool(t, "etcdctl")
-	cluster := clustertest.StartCluster(t, localcluster.Config{MemberCount: etcdctlMemberCount, TLS: true})
+	cluster := clustertest.StartCluster(t, localcluster.Config{
+		MemberCount: etcdctlMemberCount, TLS: true, ExtraFlags: []string{"--peer-cert-allowed-cn=localhost"},
+	})
 	// The steps share the cluster, and the first expects an empty store.
 	for _, step := range []struct {
 		name string

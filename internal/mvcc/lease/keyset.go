@@ -29,6 +29,9 @@ type keySet struct {
 	entryCount, keyCount, keyBytes int
 	// minOffset and maxOffset locate the entries with the lowest and the highest key, which may be removed.
 	minOffset, maxOffset int
+	// cursors has an offset for some sets of ranges, before which the set contains each key. Entries are only appended or
+	// marked, so it stays valid until the keySet is replaced. Table.cursorMutex guards it.
+	cursors map[rangeSetID]int
 }
 
 // addKey takes a key that is not in the set.

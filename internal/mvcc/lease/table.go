@@ -23,6 +23,8 @@ type Table struct {
 	// Each lease is in one of the queues.
 	started, unstarted queue
 	records            recordList
+	// cursorMutex guards keySet.cursors among the readers of mutex.
+	cursorMutex sync.Mutex
 }
 
 func (t *Table) getQueue(l *Lease) *queue {
