@@ -2,9 +2,13 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/tracker"
+
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
 const (
@@ -14,6 +18,10 @@ const (
 	maxCheckpointInterval    = 10 * time.Second
 	checkpointBytesPerSecond = 256 << 10
 	idleCheckpointInterval   = time.Minute
+	// An erasure waits for followers for at most maxErasureDelay, and for erasureStallTimeout while they acknowledge no entry
+	// and receive no snapshot. They then need a snapshot.
+	erasureStallTimeout = 20 * time.Second
+	maxErasureDelay     = 30 * time.Minute
 )
 
 type checkpointState struct {
@@ -32,6 +40,7 @@ type checkpointState struct {
 	// eraseIndex asks for the log up to that index to be removed. That waits for followers that are catching up, unless
 	// the log holds forcedIndex.
 	eraseIndex, forcedIndex uint64
+	erasureWait             erasureWait
 	// rotatedIndex is the index up to which no entry is in a log file that is kept for reuse.
 	rotatedIndex uint64
 	// truncatedIndex is the highest argument of truncateLog.
@@ -40,6 +49,14 @@ type checkpointState struct {
 	maxLogBytes int64
 	// sizeBytes is the argument of SetCheckpointBytes.
 	sizeBytes int64
+}
+
+// erasureWait is the wait of an erasure for the followers. Its zero value precedes that.
+type erasureWait struct {
+	isStarted bool
+	// neededIndex is the highest index after which they have needed the log, since progressTime.
+	neededIndex             uint64
+	startTime, progressTime time.Duration
 }
 
 func (c *checkpointState) reset(state State, now time.Duration) {
@@ -120,12 +137,32 @@ func (n *Node) tickCheckpoints() {
 		n.truncateLog(index)
 	}
 	if state := &n.checkpoints; state.eraseIndex != 0 && state.eraseIndex <= state.durable.Index {
-		if firstIndex, _ := n.config.Log.FirstIndex(); firstIndex > state.forcedIndex && n.limitToUnneededIndex(state.eraseIndex) < state.eraseIndex {
+		if firstIndex, _ := n.config.Log.FirstIndex(); firstIndex > state.forcedIndex && n.shouldDeferErasure() {
 			return
 		}
 		n.truncateLog(state.eraseIndex)
-		state.eraseIndex = 0
+		state.eraseIndex, state.erasureWait = 0, erasureWait{}
 	}
+}
+
+// shouldDeferErasure reports whether a follower that makes progress needs an entry up to checkpoints.eraseIndex. One with a
+// full disk answers heartbeats for any time.
+func (n *Node) shouldDeferErasure() bool {
+	wait, neededIndex := &n.checkpoints.erasureWait, n.limitToUnneededIndex(n.checkpoints.eraseIndex)
+	if neededIndex >= n.checkpoints.eraseIndex {
+		return false
+	}
+	if !wait.isStarted {
+		*wait = erasureWait{isStarted: true, startTime: n.now, progressTime: n.now}
+	}
+	if neededIndex > wait.neededIndex || slices.ContainsFunc(n.applied.Membership.Members, n.isReceivingSnapshot) {
+		wait.neededIndex, wait.progressTime = max(wait.neededIndex, neededIndex), n.now
+	}
+	return n.now-wait.progressTime < erasureStallTimeout && n.now-wait.startTime < maxErasureDelay
+}
+
+func (n *Node) isReceivingSnapshot(member membership.Member) bool {
+	return n.getProgress(member.ID).State == tracker.StateSnapshot
 }
 
 // queuePersist takes the checkpoint that was just captured at the applied index.

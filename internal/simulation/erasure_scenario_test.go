@@ -21,6 +21,20 @@ func hasFileWith(m *member, text []byte) bool {
 }
 
 func TestScenarioExpiryErasesLogOnceNoFollowerNeedsIt(t *testing.T) {
+	runDeferredErasureScenario(t, func(*cluster, func() bool) {})
+}
+
+func TestScenarioExpiryErasesLogBesideFollowerWithoutProgress(t *testing.T) {
+	runDeferredErasureScenario(t, func(c *cluster, hasLeaderSecret func() bool) {
+		c.runFor(30 * time.Second)
+		if hasLeaderSecret() {
+			c.reportViolation("the leader's log still holds an entry that precedes the window")
+		}
+	})
+}
+
+// runDeferredErasureScenario calls whileDeferred when the leader's erasure waits for a follower that answers only heartbeats.
+func runDeferredErasureScenario(t *testing.T, whileDeferred func(c *cluster, hasLeaderSecret func() bool)) {
 	runFoundingScenario(t, 3, func(c *cluster) {
 		c.retention, c.retainedLogBytes = time.Second, 1<<20
 		requireCondition(c, "all members serve", func() bool { return !slices.ContainsFunc(c.members, func(m *member) bool { return !isServing(m) }) })
@@ -41,6 +55,7 @@ func TestScenarioExpiryErasesLogOnceNoFollowerNeedsIt(t *testing.T) {
 		if leader.process.replica.GetStore().GetErasureIndex() == 0 || !hasSecret(leader) {
 			c.reportViolation("the window has not stopped, or leader %d has erased entries that member %d needs", leader.id, follower.id)
 		}
+		whileDeferred(c, func() bool { return hasSecret(leader) })
 		release(matchNone)
 		c.runFor(6 * time.Second)
 		if slices.ContainsFunc(c.members, hasSecret) {

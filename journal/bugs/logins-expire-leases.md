@@ -35,3 +35,8 @@ in internal/api, on a fake clock.
 
 First logins can take half of the processors instead of a quarter. Distinct users still need one hash each, as on etcd: 50 for each
 processor in a third of 10 s.
+
+## Two faults
+
+The variant of test/leases with a second fault is now in CI, as the expected failure `TestRenewedLeasesSurviveSecondFaultOnSlowDisks`.
+With all disks or links slow, and a fault of a member within 3 s, 6 of 180 seeds lost a lease of 10 s. The manual now promises one fault.

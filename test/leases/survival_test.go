@@ -142,7 +142,8 @@ func startCluster(t *testing.T) *cluster {
 	return c
 }
 
-func checkSurvival(t *testing.T, injected fault, random *rand.Rand, login upstream.Login) {
+// listGuaranteedLosses describes the lost leases of guaranteedTTLSeconds.
+func listGuaranteedLosses(t *testing.T, injected fault, random *rand.Rand, login upstream.Login) (losses []string) {
 	c := startCluster(t)
 	c.login = login
 	clientEndpoints := c.startTopology(random)
@@ -164,20 +165,28 @@ func checkSurvival(t *testing.T, injected fault, random *rand.Rand, login upstre
 			if c.hasRoute(current.endpoints, failed) && isChannelClosed(current.renewals[index]) {
 				loss := fmt.Sprintf("lost a lease of %d s through %s", ttlSeconds, strings.Join(current.endpoints, ","))
 				t.Logf("%s: %s", injected.name, loss)
-				assert.Less(t, ttlSeconds, int64(guaranteedTTLSeconds), loss)
+				if ttlSeconds >= guaranteedTTLSeconds {
+					losses = append(losses, loss)
+				}
 			}
 		}
 	}
+	return losses
+}
+
+func simulateFault(t *testing.T, injected fault, seed int, login upstream.Login) (losses []string) {
+	// With more processors, the workers of a proxy wait for a mutex, during which virtual time cannot advance.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		losses = listGuaranteedLosses(t, injected, rand.New(rand.NewPCG(uint64(seed), 0)), login)
+	})
+	return losses
 }
 
 func runSeed(t *testing.T, seed int, login upstream.Login) {
-	// With more processors, the workers of a proxy wait for a mutex, during which virtual time cannot advance.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	injected := faults[seed%len(faults)]
 	t.Run(fmt.Sprint(injected.name, ",seed=", seed), func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			checkSurvival(t, injected, rand.New(rand.NewPCG(uint64(seed), 0)), login)
-		})
+		assert.Empty(t, simulateFault(t, injected, seed, login))
 	})
 }
 
