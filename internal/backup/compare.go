@@ -10,8 +10,8 @@ var errDiverged = errors.New("the logs of these copies diverge, and the lost mem
 	"If a majority survives, let its members reach each other, which resolves this. Otherwise save one file from each member, " +
 	"restore each into a cluster of its own, and compare their newest revisions")
 
-// FindMostRecent returns the index of the first manifest whose copy holds every entry of the others that may have been
-// committed. Raft's order by last term and index guarantees that only among a majority.
+// FindMostRecent returns the index of a manifest whose copy holds every entry of the others that may have been committed:
+// the first with the highest PublishedRevision. Raft's order by last term and index guarantees that only among a majority.
 func FindMostRecent(manifests []Manifest) (int, error) {
 	for _, manifest := range manifests {
 		switch {
@@ -22,12 +22,17 @@ func FindMostRecent(manifests []Manifest) (int, error) {
 			return 0, fmt.Errorf("cannot compare the copy of member %q: it is from an earlier version of revstore and has no log position", manifest.MemberName)
 		}
 	}
+	bestIndex := -1
 	for index, manifest := range manifests {
-		if !slices.ContainsFunc(manifests, manifest.mayLackCommittedEntry) {
-			return index, nil
+		isPreferred := bestIndex < 0 || manifest.PublishedRevision > manifests[bestIndex].PublishedRevision
+		if isPreferred && !slices.ContainsFunc(manifests, manifest.mayLackCommittedEntry) {
+			bestIndex = index
 		}
 	}
-	return 0, errDiverged
+	if bestIndex < 0 {
+		return 0, errDiverged
+	}
+	return bestIndex, nil
 }
 
 // mayLackCommittedEntry reports whether other has an entry that m neither holds nor proves to be uncommitted.

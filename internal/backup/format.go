@@ -63,6 +63,8 @@ type Manifest struct {
 	EarlierTermEnds map[uint64]uint64 `json:"earlier_term_ends,omitempty"`
 	// HasLostLog marks the rescue of a member that has started without its log, and has not caught up since.
 	HasLostLog bool `json:"has_lost_log,omitempty"`
+	// PublishedRevision, in a rescue, is the highest revision of this copy that a survivor is known to have published.
+	PublishedRevision int64 `json:"published_revision,omitempty,string"`
 }
 
 // LogReader passes each chunk of a backup's log to visitChunk, in order.

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/replica"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
@@ -54,9 +55,9 @@ type Config struct {
 // Replica is what an Agent needs of the replica that runs with its identity. The methods are safe for concurrent use,
 // also after the replica has stopped.
 type Replica interface {
-	// ListMemberVersions returns the members as of appliedIndex, which is zero without any state, and the members
+	// ListMemberVersions returns the members as of the entry at position, which is zero without any state, and the members
 	// after the changes that are logged and not applied, or nil if there are no such changes.
-	ListMemberVersions() (applied, pending []*pb.Member, appliedIndex uint64)
+	ListMemberVersions() (applied, pending []*pb.Member, position logentry.Position)
 	// IsMemberIDConfirmed reports that, since the replica was opened, a leader has committed an entry that is valid
 	// only if its id belongs to a member.
 	IsMemberIDConfirmed() bool
@@ -135,8 +136,8 @@ func (a *Agent) EstablishIdentity(ctx context.Context) (*Identity, error) {
 // missing log means a lost disk, not a new cluster. The id of a replica without state becomes tentative.
 func (a *Agent) RecordStart(replica Replica) error {
 	stored := a.directory.record
-	_, _, appliedIndex := replica.ListMemberVersions()
-	isTentative := stored.IsTentative || appliedIndex == 0
+	_, _, position := replica.ListMemberVersions()
+	isTentative := stored.IsTentative || position.Index == 0
 	if stored.Identity.IsFounder || stored.ClaimantURLs != nil || isTentative != stored.IsTentative {
 		identity := *stored.Identity
 		identity.IsFounder = false

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
@@ -32,16 +33,16 @@ type testMember struct {
 }
 
 type testReplica struct {
-	applied, pending []*pb.Member
-	appliedIndex     uint64
-	isConfirmed      bool
-	leaderID         uint64
+	applied, pending          []*pb.Member
+	appliedTerm, appliedIndex uint64
+	isConfirmed               bool
+	leaderID                  uint64
 }
 
 func (r *testReplica) GetServingLeaderID() uint64 { return r.leaderID }
 
-func (r *testReplica) ListMemberVersions() (applied, pending []*pb.Member, appliedIndex uint64) {
-	return r.applied, r.pending, r.appliedIndex
+func (r *testReplica) ListMemberVersions() (applied, pending []*pb.Member, position logentry.Position) {
+	return r.applied, r.pending, logentry.Position{Term: r.appliedTerm, Index: r.appliedIndex}
 }
 
 func (r *testReplica) IsMemberIDConfirmed() bool { return r.isConfirmed }

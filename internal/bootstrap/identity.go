@@ -18,7 +18,8 @@ type Identity struct {
 	// Members are the founding members if IsFounder, and otherwise the list at the time of joining. They locate the
 	// peers until the log supplies the membership.
 	Members []*pb.Member `json:"members"`
-	// MembersIndex is the applied index of the peer that supplied Members.
+	// MembersEpoch and MembersIndex identify the last entry that the peer which supplied Members had applied.
+	MembersEpoch uint64 `json:"membersEpoch,omitempty,string"`
 	MembersIndex uint64 `json:"membersIndex,omitempty,string"`
 	// IsFounder reports that this member founded the cluster and has never run, so it cannot have forgotten a vote
 	// or an acknowledgement.
@@ -26,6 +27,8 @@ type Identity struct {
 	// IsFoundedEmpty reports a founder without restored or imported data.
 	IsFoundedEmpty bool `json:"isFoundedEmpty,omitempty"`
 }
+
+func (i *Identity) getListVersion() listVersion { return listVersion{i.MembersEpoch, i.MembersIndex} }
 
 // Cluster is the outcome of a founding, which all members share.
 type Cluster struct {

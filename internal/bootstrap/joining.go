@@ -106,7 +106,7 @@ func (a *Agent) pollKnownPeers(ctx context.Context, members []*pb.Member) []repl
 // clusterID of zero selects the cluster of the newest reply, preferably of a peer in --initial-cluster.
 func selectClusterReplies(replies []reply, clusterID uint64) []reply {
 	replies = slices.DeleteFunc(slices.Clone(replies), func(r reply) bool { return r.Cluster == nil })
-	slices.SortStableFunc(replies, func(first, second reply) int { return cmp.Compare(second.AppliedIndex, first.AppliedIndex) })
+	slices.SortStableFunc(replies, func(first, second reply) int { return second.compareTo(first.listVersion) })
 	if clusterID == 0 && len(replies) > 0 {
 		clusterID = replies[max(0, slices.IndexFunc(replies, reply.isFromInitialCluster))].Cluster.ID
 	}
@@ -128,7 +128,7 @@ func (a *Agent) adoptCluster(replies []reply) (*Identity, error) {
 			a.directory.path, newest.Name, newest.Cluster.ID)}
 	}
 	a.reportedMembers = newest.Members
-	members, membersIndex := a.selectMemberList(replies)
+	members, version := a.selectMemberList(replies)
 	member := findMember(members, a.config.Self.URLs)
 	if member == nil {
 		return nil, a.describeOmission(replies)
@@ -147,21 +147,22 @@ func (a *Agent) adoptCluster(replies []reply) (*Identity, error) {
 		}
 	}
 	return &Identity{
-		Cluster: *newest.Cluster, MemberID: member.GetID(), Name: a.config.Self.Name, Members: members, MembersIndex: membersIndex,
+		Cluster: *newest.Cluster, MemberID: member.GetID(), Name: a.config.Self.Name, Members: members,
+		MembersEpoch: version.AppliedEpoch, MembersIndex: version.AppliedIndex,
 	}, nil
 }
 
 // selectMemberList returns the newest applied list or, if that omits this member, one with its pending addition. After
 // a power loss, the others can need the new member's answer before they can commit that addition.
-func (a *Agent) selectMemberList(replies []reply) (members []*pb.Member, appliedIndex uint64) {
+func (a *Agent) selectMemberList(replies []reply) (members []*pb.Member, version listVersion) {
 	if findMember(replies[0].Members, a.config.Self.URLs) == nil {
 		for _, r := range replies {
-			if findMember(r.PendingMembers, a.config.Self.URLs) != nil {
-				return r.PendingMembers, r.AppliedIndex
+			if r.AppliedEpoch == replies[0].AppliedEpoch && findMember(r.PendingMembers, a.config.Self.URLs) != nil {
+				return r.PendingMembers, r.listVersion
 			}
 		}
 	}
-	return replies[0].Members, replies[0].AppliedIndex
+	return replies[0].Members, replies[0].listVersion
 }
 
 // describeOmission returns the error for replies that omit this member. It is a rejection only if every member has

@@ -33,9 +33,9 @@ type memberFile struct {
 
 // memberList is the content of the member file.
 type memberList struct {
-	Version      int    `json:"version"`
-	ClusterID    uint64 `json:"clusterID,string"`
-	AppliedIndex uint64 `json:"appliedIndex,string"`
+	Version   int    `json:"version"`
+	ClusterID uint64 `json:"clusterID,string"`
+	listVersion
 	// Members are the other members, including those whose addition is pending.
 	Members []*pb.Member `json:"members"`
 }
@@ -99,10 +99,10 @@ func (f *memberFile) update(current report) {
 	}
 	// A restarted replica passes through earlier lists while it replays its log.
 	isSameCluster := current.Cluster.ID == f.content.ClusterID
-	if isSameCluster && current.AppliedIndex < f.content.AppliedIndex {
+	if isSameCluster && current.compareTo(f.content.listVersion) < 0 {
 		return
 	}
-	updated := memberList{Version: memberFileVersion, ClusterID: current.Cluster.ID, AppliedIndex: current.AppliedIndex}
+	updated := memberList{Version: memberFileVersion, ClusterID: current.Cluster.ID, listVersion: current.listVersion}
 	for _, member := range slices.Concat(current.PendingMembers, current.Members) {
 		if !hasPeerURL(member, f.config.Self.URLs) && findMember(updated.Members, listPeerURLs(member)) == nil {
 			updated.Members = append(updated.Members, member)
@@ -112,7 +112,8 @@ func (f *memberFile) update(current report) {
 	switch {
 	case updated.isCoveredBy(f.config.Peers) && !updated.hasAddedVoter():
 		err = f.remove()
-	case !isSameCluster || !slices.EqualFunc(updated.Members, f.content.Members, func(a, b *pb.Member) bool { return proto.Equal(a, b) }):
+	case !isSameCluster || updated.AppliedEpoch != f.content.AppliedEpoch ||
+		!slices.EqualFunc(updated.Members, f.content.Members, func(a, b *pb.Member) bool { return proto.Equal(a, b) }):
 		err = f.write(updated)
 	}
 	// Without any file, --initial-cluster names the same members.

@@ -54,6 +54,9 @@ func TestMemberFileDecidesWhetherWipedMemberFounds(t *testing.T) {
 		"cluster of one again": {canFound: true, change: func(replica *testReplica) {
 			replica.pending, replica.appliedIndex = nil, 9
 		}},
+		"addition given up by a later epoch": {canFound: true, change: func(replica *testReplica) {
+			replica.pending, replica.appliedTerm, replica.appliedIndex = nil, 1<<32, 2
+		}},
 		"replay of an earlier list": {change: func(replica *testReplica) {
 			replica.pending, replica.appliedIndex = nil, 2
 		}},

@@ -1,6 +1,7 @@
 package bootstrap
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -8,12 +9,25 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
 )
 
 // Path is the path of the Agent on the peer listener. It contains the version of the wire format.
 const Path = "/revstore/bootstrap/v1"
 
 const requestTimeout = time.Second
+
+// listVersion identifies the last entry that a member list reflects. An index alone orders no lists, because a later
+// epoch reuses the indexes of the entries that it has given up.
+type listVersion struct {
+	AppliedEpoch uint64 `json:"appliedEpoch,omitempty,string"`
+	AppliedIndex uint64 `json:"appliedIndex,omitempty,string"`
+}
+
+func (v listVersion) compareTo(other listVersion) int {
+	return cmp.Or(cmp.Compare(v.AppliedEpoch, other.AppliedEpoch), cmp.Compare(v.AppliedIndex, other.AppliedIndex))
+}
 
 // report is what a member tells its peers about itself.
 type report struct {
@@ -27,10 +41,10 @@ type report struct {
 	StartRevision  int64  `json:"startRevision,omitempty,string"`
 	TentativeID    uint64 `json:"tentativeID,omitempty,string"`
 
-	// Afterwards it reports these. Members is as of AppliedIndex.
-	Cluster      *Cluster     `json:"cluster,omitempty"`
-	Members      []*pb.Member `json:"members,omitempty"`
-	AppliedIndex uint64       `json:"appliedIndex,omitempty,string"`
+	// Afterwards it reports these. Members is as of listVersion.
+	Cluster *Cluster     `json:"cluster,omitempty"`
+	Members []*pb.Member `json:"members,omitempty"`
+	listVersion
 	// PendingMembers is the list after the changes that are logged and not applied, if there are any.
 	PendingMembers []*pb.Member `json:"pendingMembers,omitempty"`
 	// IsStarting reports that the replica is not open, so its log may hold a newer list.
@@ -67,7 +81,7 @@ func (a *Agent) publishIdentity(identity *Identity) {
 	if a.directory.record.IsAdopted {
 		a.tentativeIndex.Store(identity.MembersIndex + 1)
 	}
-	a.publishReport(report{Cluster: &identity.Cluster, Members: identity.Members, AppliedIndex: identity.MembersIndex, IsStarting: true})
+	a.publishReport(report{Cluster: &identity.Cluster, Members: identity.Members, listVersion: identity.getListVersion(), IsStarting: true})
 }
 
 // refreshReport returns the current report, once the member file covers it. So a new member cannot learn its id from
@@ -78,14 +92,15 @@ func (a *Agent) refreshReport() report {
 	if a.replica == nil {
 		return a.report
 	}
-	applied, pending, appliedIndex := a.replica.ListMemberVersions()
+	applied, pending, position := a.replica.ListMemberVersions()
+	version := listVersion{rejoin.GetEpoch(position.Term), position.Index}
 	// A replica that is catching up can be behind the list with which the member joined.
-	if appliedIndex > 0 && appliedIndex >= a.report.AppliedIndex {
-		a.report.Members, a.report.PendingMembers, a.report.AppliedIndex = applied, pending, appliedIndex
+	if position.Index > 0 && version.compareTo(a.report.listVersion) >= 0 {
+		a.report.Members, a.report.PendingMembers, a.report.listVersion = applied, pending, version
 	}
 	a.memberFile.update(a.report)
 	current := a.report
-	current.LeaderID, current.IsEmpty = a.replica.GetServingLeaderID(), appliedIndex == 0
+	current.LeaderID, current.IsEmpty = a.replica.GetServingLeaderID(), position.Index == 0
 	return current
 }
 

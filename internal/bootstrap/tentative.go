@@ -90,9 +90,10 @@ func (a *Agent) findSuccessor(replies []reply) (*Identity, error) {
 	}
 	// Two logs can hold different pending additions. Neither replaces the other until one is applied.
 	isPending := slices.ContainsFunc(replies, func(r reply) bool {
-		return r.AppliedIndex >= successor.MembersIndex && slices.ContainsFunc(r.PendingMembers, hasCurrentID)
+		return r.compareTo(successor.getListVersion()) >= 0 && slices.ContainsFunc(r.PendingMembers, hasCurrentID)
 	})
-	if successor.MembersIndex < max(1, a.refreshReport().AppliedIndex) || isPending || slices.ContainsFunc(successor.Members, hasCurrentID) {
+	isOutdated := successor.MembersIndex == 0 || successor.getListVersion().compareTo(a.refreshReport().listVersion) < 0
+	if isOutdated || isPending || slices.ContainsFunc(successor.Members, hasCurrentID) {
 		return nil, fmt.Errorf("no peer has a newer member list without member %x", current.MemberID)
 	}
 	return successor, nil

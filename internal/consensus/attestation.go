@@ -59,7 +59,7 @@ func (n *Node) applyAttestation(isDiskIntact, areMembersLost bool) error {
 		return fmt.Errorf("cannot continue without the lost data, because %s", wait.Obstacle)
 	default:
 		survivorIDs := slices.DeleteFunc(n.listPeerIDs(), n.isSilent)
-		n.recovery.AcceptLoss(rejoin.Loss{LostIDs: n.listSilentVoters(), SurvivorIDs: survivorIDs})
+		n.recovery.AcceptLoss(rejoin.Loss{LostIDs: n.listSilentVoters(), SurvivorIDs: survivorIDs, Time: n.config.Clock.ReadWall()})
 	}
 	n.logger.Warn("accepted an operator's attestation", "isDiskIntact", isDiskIntact, "areMembersLost", areMembersLost)
 	n.quorums.SetIgnoresAbsence(areMembersLost)

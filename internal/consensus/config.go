@@ -122,6 +122,11 @@ type StateMachine interface {
 	PrepareCommands(commands [][]byte, maxBytes int) any
 	// IsUrgentCommand reports whether command is admitted and appended ahead of others. It depends only on command.
 	IsUrgentCommand(command []byte) bool
+	// GetRevision returns the published revision. It must not block.
+	GetRevision() int64
+	// EncodeJumpNotice returns a command that, as the first of a Batch with FollowsLoss, keeps the revisions up to revision,
+	// which were committed before the loss. It is harmless in any other Batch, and depends only on revision.
+	EncodeJumpNotice(revision int64) []byte
 	// Checkpoint captures the applied state together with the encoded consensus state. It is never concurrent
 	// with Apply. The returned function makes the checkpoint durable and is never concurrent with Maintain.
 	Checkpoint(state []byte) (persist func() error)

@@ -157,7 +157,8 @@ func (n *Node) checkVoteResponse(response *raftpb.Message) bool {
 
 // checkFollowerResponse reports whether Raft may see a response to an append or a heartbeat.
 //
-// Invariant: entries are committed, and reads confirmed, only by a quorum of membership.QuorumRule.
+// Invariant: entries are committed, and reads confirmed, only by a quorum of membership.QuorumRule. A match index is
+// that of an entry which the follower shares with this leader.
 func (n *Node) checkFollowerResponse(response *raftpb.Message) bool {
 	if n.leadership == nil || response.GetTerm() != n.term {
 		return true
@@ -184,6 +185,11 @@ func (n *Node) checkFollowerResponse(response *raftpb.Message) bool {
 		}
 	}
 	isAcknowledgement := response.GetType() == raftpb.MsgAppResp && !response.GetReject()
+	if isAcknowledgement && n.isAcknowledgementGivenUp(response) {
+		// checkCommittedPrefix stops the follower.
+		n.sendForgedAppend(id, min(response.GetIndex(), n.appends.durableLast.Index), nil)
+		return false
+	}
 	if isAcknowledgement {
 		n.leadership.absence.ClearLogStall(id)
 	}
@@ -373,6 +379,7 @@ func (n *Node) handleSnapshotRequest(request *raftpb.Message) {
 	// RejectHint is the index of the leader's membership. After a restart from an older snapshot, the voters that it
 	// lists could form a quorum of members that have all lost their data.
 	n.fetch.minIndex = max(request.GetIndex(), request.GetRejectHint())
+	n.fetch.requestTerm = max(n.fetch.requestTerm, request.GetTerm())
 }
 
 // deliverResponses delivers messages that waited for the log to be durable.

@@ -81,6 +81,12 @@ type control struct {
 	RemainingVoterIDs []uint64 `json:"remainingVoterIDs,omitempty"`
 	// Committed is the last entry that the sender has applied, after its removal or another change of the voters.
 	Committed *logentry.Position `json:"committed,omitempty"`
+	// CommitEpoch accompanies Committed. A receiver that does not know of that epoch would publish a provisional entry.
+	CommitEpoch uint64 `json:"commitEpoch,omitempty"`
+	// Published is the sender's last publication, while it has no leader or waits for a jump.
+	Published *publication `json:"published,omitempty"`
+	// AppliedEpoch accompanies every other field, and is the epoch of the sender's last applied entry.
+	AppliedEpoch uint64 `json:"appliedEpoch,omitempty"`
 }
 
 func decodeMessage(data []byte) (message, error) {
@@ -145,6 +151,9 @@ func appendProtobuf(buffer []byte, content proto.Message) []byte {
 
 func (n *Node) sendRaft(raftMessage *raftpb.Message) (isSent bool) {
 	n.checkSentMessage(raftMessage)
+	if !n.addAcknowledgedTerm(raftMessage) {
+		return false
+	}
 	raftMessage.ProtoReflect().SetUnknown(n.incarnations.field)
 	if len(raftMessage.GetEntries()) == 1 {
 		isSent = n.sendSingleEntry(raftMessage)
@@ -173,6 +182,7 @@ func (n *Node) broadcastControl(content control) {
 }
 
 func (n *Node) sendControl(to uint64, content control) {
+	content.AppliedEpoch = n.applied.getEpoch()
 	n.sendMessage(to, append(n.beginMessage(messageControl), mustMarshalJSON(content)...))
 }
 

@@ -87,15 +87,16 @@ type Node struct {
 
 	incarnations incarnationState
 
-	appends     appendQueue
-	applies     applyQueue
-	logRead     logReadState
-	removal     removalState
-	checkpoints checkpointState
-	pins        logPins
-	fetch       fetchState
-	ticks       tickState
-	checked     checkedState
+	appends      appendQueue
+	applies      applyQueue
+	logRead      logReadState
+	removal      removalState
+	publications publicationState
+	checkpoints  checkpointState
+	pins         logPins
+	fetch        fetchState
+	ticks        tickState
+	checked      checkedState
 	// leadership is nil unless this member leads the current term.
 	leadership *leadership
 }
@@ -224,6 +225,9 @@ func (n *Node) Receive(from uint64, encodedMessages [][]byte) {
 		}
 		n.outliers.RecordTraffic(n.now, from, true)
 		for index := range messages {
+			if n.isMessageGivenUp(from, &messages[index]) {
+				continue
+			}
 			if n.isSoleVoter {
 				n.checkSoleVoter(from, &messages[index])
 			}
@@ -258,8 +262,10 @@ func (n *Node) handleMessage(from uint64, received *message) {
 		n.handleProbe(from, *received.control.Probe)
 	case received.control.Report != nil:
 		n.executeDecision(n.recovery.HandleReport(n.now, from, *received.control.Report, n.buildReport()))
-	case received.control.Committed != nil:
+	case received.control.Committed != nil && received.control.CommitEpoch <= rejoin.GetEpoch(n.term):
 		n.handleCommitted(from, *received.control.Committed)
+	case received.control.Published != nil:
+		n.recordPublication(from, *received.control.Published)
 	case received.control.ReceivingTerm == n.term && n.leadership != nil:
 		n.recordTransmission(from)
 		n.recordAppendProgress(from)
@@ -304,6 +310,7 @@ func (n *Node) setApplied(state State, isMembershipChanged bool) {
 	// A read barrier must find the new membership in the status.
 	// It must not find a revision that is below those of lost entries.
 	if !state.isProvisional() {
+		n.applied.Published = publication{state.getLastPosition(), n.config.StateMachine.GetRevision()}
 		defer n.reads.SetApplied(state.getLastPosition())
 	}
 	if !isMembershipChanged {

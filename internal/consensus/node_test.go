@@ -39,7 +39,8 @@ func (f *testFollower) SetPeers(map[uint64][]string, uint64) {}
 func (f *testFollower) IsUrgentCommand([]byte) bool          { return false }
 func (f *testFollower) Flush()                               { f.packets, f.queued = append(f.packets, f.queued), nil }
 
-func (*testFollower) DiscardQueues() {}
+func (*testFollower) DiscardQueues()     {}
+func (*testFollower) GetRevision() int64 { return 0 }
 
 func (f *testFollower) Send(to uint64, prefix []byte, payloads ...[]byte) bool {
 	decoded, err := decodeMessage(slices.Concat(prefix, slices.Concat(payloads...)))

@@ -12,7 +12,8 @@ const maxPromotionLag = 1000
 // applied. It reports whether it appended an entry.
 func (n *Node) sequenceChange() bool {
 	lead := n.leadership
-	if n.applied.Index < lead.lastChangeIndex {
+	// The entry of a configuration change cannot carry the notice that must precede a jump.
+	if n.applied.Index < lead.lastChangeIndex || n.isJumpPending() {
 		return false
 	}
 	changeRecord := *lead.sequencer.GetNextChange()
@@ -83,10 +84,10 @@ func (n *Node) updateAbsence() {
 	lead.sequencer.PushChange(change.EncodeRecord())
 }
 
-// ListMemberVersions returns the members as of appliedIndex, and the members after the changes that are synced and not
+// ListMemberVersions returns the members as of the entry at position, and the members after the changes that are synced and not
 // applied, or nil if there are no such changes.
-func (n *Node) ListMemberVersions() (applied, pending []membership.Member, appliedIndex uint64) {
+func (n *Node) ListMemberVersions() (applied, pending []membership.Member, position logentry.Position) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.applied.Membership.Members, n.quorums.ListPendingMembers(n.appends.durableLast.Index), n.applied.Index
+	return n.applied.Membership.Members, n.quorums.ListPendingMembers(n.appends.durableLast.Index), n.applied.getLastPosition()
 }

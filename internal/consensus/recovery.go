@@ -61,6 +61,7 @@ func (n *Node) buildReport() rejoin.Report {
 		CanJump:   n.canJump.Load(),
 		Rules:     rules,
 
+		AppliedEpoch:    n.applied.getEpoch(),
 		PriorVoterCount: n.config.Log.GetPriorVoterCount(),
 		EndUptime:       n.getOriginalEndUptime(),
 
@@ -90,5 +91,5 @@ func (n *Node) markTrusted() {
 	n.publishStatus()
 }
 
-// SetCanJump sets whether the state machine acts on Batch.FollowsLoss.
+// SetCanJump sets whether the state machine acts on Batch.FollowsLoss and on the notice of EncodeJumpNotice.
 func (n *Node) SetCanJump(canJump bool) { n.canJump.Store(canJump) }

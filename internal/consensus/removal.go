@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
+	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
 )
 
 // A voter that does not know that a removal is committed still counts the removed member in its quorums. If that
@@ -59,6 +60,6 @@ func (n *Node) announceAppliedPosition() {
 	isAnnouncing := n.applied.Membership.IsRemoved(n.id) || n.leaderID == raft.None && len(n.applied.Membership.PreviousVoterIDs) > 0
 	if isAnnouncing && n.now >= n.removal.announceTime {
 		n.removal.announceTime = n.now + n.config.HeartbeatInterval
-		n.broadcastControl(control{Committed: new(n.applied.getLastPosition())})
+		n.broadcastControl(control{Committed: new(n.applied.getLastPosition()), CommitEpoch: rejoin.GetEpoch(n.applied.MinTerm)})
 	}
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -67,7 +68,13 @@ func (n *Node) Run() error {
 	<-n.stopped
 	cancel()
 	group.Wait()
-	return n.GetFailure()
+	failure := n.GetFailure()
+	if errors.Is(failure, ErrStopped) {
+		if err := n.storeCommitIndex(); err != nil {
+			n.logger.Warn("cannot store the commit index", "error", err)
+		}
+	}
+	return failure
 }
 
 // stepLogMaintenance prepares the next log file and removes truncated ones.

@@ -61,6 +61,10 @@ func (n *Node) appendRecords(records []logentry.Record) bool {
 	if !isKnown || n.raft.BasicStatus().LeadTransferee != raft.None {
 		return false
 	}
+	records, isReady := n.prependJumpNotice(records)
+	if !isReady {
+		return false
+	}
 	n.leadership.entryBuffer = logentry.AppendData(n.leadership.entryBuffer[:0], stamp, records)
 	if n.raft.Propose(n.leadership.entryBuffer) != nil {
 		return false

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
 )
 
 const (
@@ -32,9 +34,11 @@ type FetchStallReporter interface {
 // from the installed state, exactly as after a process restart.
 type fetchState struct {
 	// minIndex is the index that the leader asked for, or zero if no snapshot is needed.
-	minIndex  uint64
-	retryTime time.Duration
-	sourceID  uint64
+	minIndex uint64
+	// requestTerm is the term of that request, which Raft does not see.
+	requestTerm uint64
+	retryTime   time.Duration
+	sourceID    uint64
 	// cancelAttempt is set during FetchSnapshot.
 	cancelAttempt context.CancelCauseFunc
 	// failedIDs are the sources that were given up. failingSince is valid if isFailing.
@@ -131,15 +135,29 @@ func (n *Node) finishFetch(fetched State, err error) {
 		}
 		if errors.Is(err, errFetchStalled) || n.now-state.failingSince >= fetchSourceTimeout {
 			n.logger.Warn("giving up a snapshot source", "source", types.ID(state.sourceID).String(), "error", err)
-			state.failedIDs = append(state.failedIDs, state.sourceID)
-			state.sourceID, state.isFailing = 0, false
+			state.giveUpSource()
 		}
 	case fetched.Index <= n.commitIndex || n.leadership != nil:
 		*state = fetchState{}
+	case n.mayBeGivenUp(fetched):
+		n.logger.Warn("giving up a snapshot source whose state precedes the epoch", "source", types.ID(state.sourceID).String())
+		state.retryTime = n.now + fetchRetryInterval
+		state.giveUpSource()
 	default:
 		state.staged = &fetched
 		n.applySignal.notify()
 	}
+}
+
+func (s *fetchState) giveUpSource() {
+	s.failedIDs, s.sourceID, s.isFailing = append(s.failedIDs, s.sourceID), 0, false
+}
+
+// mayBeGivenUp reports whether fetched can hold entries that the current epoch lacks. Only a leader of that epoch is known
+// to have none among its entries of earlier epochs.
+func (n *Node) mayBeGivenUp(fetched State) bool {
+	epoch := rejoin.GetEpoch(max(n.term, n.fetch.requestTerm))
+	return fetched.getEpoch() < epoch && (n.fetch.sourceID != n.leaderID || rejoin.GetEpoch(n.term) < epoch)
 }
 
 // installSnapshot runs on the apply goroutine while the log is idle.

@@ -34,6 +34,9 @@ type State struct {
 	LeaderUptime time.Duration `json:"leaderUptime"`
 	// IsJumpPending is set from the first entry of an epoch, which has no time, until the next entry that has one.
 	IsJumpPending bool `json:"isJumpPending,omitempty"`
+	// Published describes the last state that was not provisional. It can differ between members, and is encoded only in
+	// a provisional state.
+	Published publication `json:"published,omitzero"`
 }
 
 // EncodeFoundingState returns the state from which the founding members of a cluster start. It occupies log index
@@ -56,10 +59,16 @@ func (s State) hasSoleVoter(id uint64) bool {
 
 // isProvisional reports whether the revision has yet to jump for an epoch that is known to have begun.
 func (s State) isProvisional() bool {
-	return s.IsJumpPending || rejoin.GetEpoch(s.MinTerm) > rejoin.GetEpoch(s.Term)
+	return s.IsJumpPending || rejoin.GetEpoch(s.MinTerm) > s.getEpoch()
 }
 
+// getEpoch returns the epoch of the last applied entry.
+func (s State) getEpoch() uint64 { return rejoin.GetEpoch(s.Term) }
+
 func (s State) encode() []byte {
+	if !s.isProvisional() {
+		s.Published = publication{}
+	}
 	s.FormatVersion = stateFormatVersion
 	return mustMarshalJSON(s)
 }
@@ -88,7 +97,7 @@ func (s *State) advance(position logentry.Position, leaderUptime time.Duration) 
 	}
 	if position.Term != s.Term {
 		s.LeaderUptime = 0
-		s.IsJumpPending = s.IsJumpPending || rejoin.GetEpoch(position.Term) > rejoin.GetEpoch(s.Term)
+		s.IsJumpPending = s.IsJumpPending || rejoin.GetEpoch(position.Term) > s.getEpoch()
 	}
 	s.Index, s.Term = position.Index, position.Term
 	if leaderUptime > s.LeaderUptime {

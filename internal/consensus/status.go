@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 	"github.com/voskar-cloud/revstore/internal/consensus/outlier"
 )
@@ -12,6 +13,8 @@ type Status struct {
 	Term         uint64
 	CommitIndex  uint64
 	AppliedIndex uint64
+	// AppliedEpoch is the epoch of the entry at AppliedIndex.
+	AppliedEpoch uint64
 	Membership   membership.Membership
 	// IsTrusted reports that the log is known to hold everything that this member has promised.
 	IsTrusted bool
@@ -32,12 +35,20 @@ func (n *Node) GetAppliedIndex() uint64 {
 	return n.applied.Index
 }
 
+// GetDurablePosition returns the end of the synced log.
+func (n *Node) GetDurablePosition() logentry.Position {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.appends.durableLast
+}
+
 func (n *Node) publishStatus() {
 	status := &Status{
 		LeaderID:     n.leaderID,
 		Term:         n.term,
 		CommitIndex:  n.commitIndex,
 		AppliedIndex: n.applied.Index,
+		AppliedEpoch: n.applied.getEpoch(),
 		Membership:   n.applied.Membership,
 		IsTrusted:    n.recovery.IsTrusted(),
 		Verdict:      n.outliers.GetVerdict(),

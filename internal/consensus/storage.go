@@ -111,6 +111,10 @@ func (n *Node) startRaft(state State, loaded loadedLog) {
 	stored := n.config.Log.GetHardState()
 	n.term, n.vote, n.lastIndex = stored.GetTerm(), stored.GetVote(), loaded.last.Index
 	n.commitIndex = min(max(stored.GetCommit(), state.Index), n.lastIndex)
+	if !n.recovery.IsTrusted() && state.hasSoleVoter(n.id) && len(state.Membership.PreviousVoterIDs)+len(loaded.changes) == 0 {
+		// The sync of each entry has committed it, so a jump must not withdraw the last ones.
+		n.commitIndex = n.lastIndex
+	}
 	confState := membership.Membership{}.GetConfState()
 	if state.Index > 0 {
 		confState = state.Membership.GetConfState()

@@ -28,6 +28,7 @@ func (n *Node) stepTick() bool {
 		n.tickCheckpoints()
 		n.tickFetch()
 		n.announceAppliedPosition()
+		n.announcePublication()
 		n.tickAbsence()
 		n.tickOutliers(lateness)
 		if n.fetch.staged == nil {

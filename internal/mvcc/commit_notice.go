@@ -22,8 +22,13 @@ func (s *Store) BuildCommitNotice() []byte {
 	if !current.isNoticeDue {
 		return nil
 	}
-	command := protofield.AppendInteger([]byte{byte(kindCommitNotice)}, noticeRevisionField, int64(current.revision))
-	return protofield.AppendInteger(command, noticeLeaseSequenceField, current.leaseSequence)
+	return protofield.AppendInteger(EncodeCommitNotice(current.revision), noticeLeaseSequenceField, current.leaseSequence)
+}
+
+// EncodeCommitNotice returns a notice that names only revision. As the first command of a Batch with FollowsLoss, it keeps
+// the jump from withdrawing the revisions up to that one.
+func EncodeCommitNotice(revision kv.Revision) []byte {
+	return protofield.AppendInteger([]byte{byte(kindCommitNotice)}, noticeRevisionField, int64(revision))
 }
 
 // HasOverdueLeases reports whether the last batch reached its limit of expiry work. A commit notice is then due, only
@@ -36,9 +41,7 @@ func (a *applier) updateNoticeDue() {
 		(a.isMarkDue(a.revision) || a.hasUnconfirmedRevisions() || a.leases.HasUnstartedLeases() || a.hasOverdueLeases)
 }
 
-func (a *applier) applyCommitNotice(payload []byte) error {
-	var revision kv.Revision
-	var leaseSequence int64
+func (a *applier) decodeCommitNotice(payload []byte) (revision kv.Revision, leaseSequence int64, err error) {
 	fields := protofield.Reader{Remaining: payload}
 	for fields.ReadField() {
 		switch fields.Number {
@@ -51,7 +54,15 @@ func (a *applier) applyCommitNotice(payload []byte) error {
 		}
 	}
 	if fields.Err != nil {
-		return fmt.Errorf("decode commit notice: %w", fields.Err)
+		return 0, 0, fmt.Errorf("decode commit notice: %w", fields.Err)
+	}
+	return revision, leaseSequence, nil
+}
+
+func (a *applier) applyCommitNotice(payload []byte) error {
+	revision, leaseSequence, err := a.decodeCommitNotice(payload)
+	if err != nil {
+		return err
 	}
 	a.addMarkIfDue(revision)
 	a.confirmRevision(revision)

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -11,7 +12,8 @@ import (
 )
 
 // This file continues a log that may lack committed entries. The last entries of that log may be acknowledged, or may
-// have been superseded by lost ones with the same revisions. So they take effect, but their revisions are withdrawn.
+// have been superseded by lost ones with the same revisions. So they take effect, but their revisions are withdrawn,
+// unless a survivor knows that they were committed.
 
 // slowClockJump replaces the clock in a jump whose time is not after the last commit.
 const slowClockJump = 1_000_000_000
@@ -62,6 +64,9 @@ func (a *applier) skipLostRevisions() error {
 	if !a.canJump() {
 		return nil
 	}
+	if err := a.confirmPublishedRevision(); err != nil {
+		return err
+	}
 	revision := kv.Revision(a.batch.UnixNanos/int64(time.Microsecond)) + a.revisionOffset
 	if a.batch.UnixNanos <= a.commitUnixNanos || revision <= a.revision {
 		revision = max(revision, a.revision+slowClockJump)
@@ -69,6 +74,20 @@ func (a *applier) skipLostRevisions() error {
 	a.commitUnixNanos = max(a.commitUnixNanos, a.batch.UnixNanos)
 	a.hash = mixHash(a.hash, int64(revision), a.commitUnixNanos)
 	return a.beginJump(revision, a.getConfirmedRevision())
+}
+
+// confirmPublishedRevision confirms the revision of the notice with which the batch of a jump starts.
+func (a *applier) confirmPublishedRevision() error {
+	if !a.clusterVersion.Has(clusterversion.JumpNotice) || len(a.batch.Commands) == 0 {
+		return nil
+	}
+	payload, isNotice := bytes.CutPrefix(a.batch.Commands[0], []byte{byte(kindCommitNotice)})
+	if !isNotice {
+		return nil
+	}
+	revision, _, err := a.decodeCommitNotice(payload)
+	a.confirmRevision(revision)
+	return err
 }
 
 // beginJump makes revision the current one, and withdraws the revisions between confirmedRevision and it. Each key
@@ -108,13 +127,14 @@ func (a *applier) beginJump(revision, confirmedRevision kv.Revision) error {
 }
 
 // BeginUncommittedLog states that the next batches, which are from a backup, may never have been committed.
-// isProvisional is that field of the last applied Batch.
-func (s *Store) BeginUncommittedLog(isProvisional bool) {
+// isProvisional is that field of the last applied Batch. The revisions up to publishedRevision were committed in any case.
+func (s *Store) BeginUncommittedLog(isProvisional bool, publishedRevision kv.Revision) {
 	if a := &s.applier; a.canJump() {
 		a.lastCommittedRevision = a.revision
 		if isProvisional {
 			a.lastCommittedRevision = a.getConfirmedRevision()
 		}
+		a.lastCommittedRevision = max(a.lastCommittedRevision, publishedRevision)
 	}
 }
 

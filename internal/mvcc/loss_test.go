@@ -78,10 +78,44 @@ func TestJumpAfterLossKeepsUnconfirmedWritesAndWithdrawsTheirRevisions(t *testin
 
 func TestRestoreWithdrawsRevisionsOfUncommittedLog(t *testing.T) {
 	f, tail := newFixtureBeforeLoss(t)
-	f.BeginUncommittedLog(false)
+	f.BeginUncommittedLog(false, 0)
 	f.applyBatch(tail...)
 	require.NoError(t, f.JumpRevision(1000))
 	f.requireWithdrawnTail()
+}
+
+// requirePublishedRevision checks the store of newFixtureBeforeLoss, which has just jumped with revision 3 published.
+func (f *fixture) requirePublishedRevision() {
+	f.t.Helper()
+	require.Equal(f.t, []string{"created=2", "swapped=2", "unchanged=1"}, f.readAll(3))
+	_, err := f.readRange(4)
+	require.ErrorIs(f.t, err, rpctypes.ErrGRPCCompacted)
+	response, err := f.readRange(0)
+	require.NoError(f.t, err)
+	require.Equal(f.t, []int64{3, int64(f.GetRevision())}, []int64{response.Kvs[0].ModRevision, response.Kvs[1].ModRevision})
+}
+
+func TestNoticeInEntryOfJumpKeepsRevisionsFromVersion6(t *testing.T) {
+	for version, requireResult := range map[clusterversion.Version]func(*fixture){
+		clusterversion.V5: (*fixture).requireWithdrawnTail, clusterversion.V6: (*fixture).requirePublishedRevision,
+	} {
+		f, tail := newFixtureBeforeLoss(t)
+		f.execute(mvcc.EncodeClusterVersion(version))
+		_, err := f.Apply([]mvcc.Batch{
+			{Commands: tail, IsProvisional: true},
+			{UnixNanos: startTime.Add(time.Minute).UnixNano(), FollowsLoss: true, Commands: [][]byte{mvcc.EncodeCommitNotice(3)}},
+		})
+		require.NoError(t, err)
+		requireResult(f)
+	}
+}
+
+func TestRestoreKeepsPublishedRevisionsOfUncommittedLog(t *testing.T) {
+	f, tail := newFixtureBeforeLoss(t)
+	f.BeginUncommittedLog(false, 3)
+	f.applyBatch(tail...)
+	require.NoError(t, f.JumpRevision(1000))
+	f.requirePublishedRevision()
 }
 
 func TestSecondJumpKeepsEarlierRevisionsWithdrawn(t *testing.T) {
@@ -102,7 +136,7 @@ func TestSecondJumpKeepsEarlierRevisionsWithdrawn(t *testing.T) {
 // The client may have seen that revision with the value of a lost write.
 func TestCopyOfWithdrawnRevisionIsRefused(t *testing.T) {
 	f, tail := newFixtureBeforeLoss(t)
-	f.BeginUncommittedLog(false)
+	f.BeginUncommittedLog(false, 0)
 	f.applyBatch(append(tail, encodeOperations(t, newDelete("unchanged", "")))...)
 	copyRevision := int64(f.GetRevision()) - 1
 	require.NoError(t, f.JumpRevision(1000))

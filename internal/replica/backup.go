@@ -13,6 +13,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
@@ -34,7 +35,7 @@ func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer, reportSize 
 	if err != nil {
 		return err
 	}
-	appliedIndex := r.node.GetAppliedIndex()
+	appliedIndex, publishedRevision := r.node.GetAppliedIndex(), r.node.GetPublishedRevision()
 	snapshot, err := r.machine.acquireSnapshot()
 	if err != nil {
 		return err
@@ -61,6 +62,7 @@ func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer, reportSize 
 	}
 	if isRescue {
 		manifest.FormatVersion, manifest.EarlierTermEnds = backup.RescueFormat, tail.EarlierTermEnds
+		manifest.PublishedRevision = publishedRevision
 		// The second condition covers a log that was recreated by an earlier version, which writes no marker.
 		manifest.HasLostLog = hasLostLog || r.log.GetHardState().GetCommit() == 0 && !r.node.GetStatus().IsTrusted
 	}
@@ -121,10 +123,10 @@ func (r *Replica) waitForCheckpoint(ctx context.Context) error {
 	return nil
 }
 
-// ReplayLog applies the log of a backup, which must end at lastIndex, to store, and returns the number of voters after
+// ReplayLog applies the log of the backup with manifest to store, and returns the number of voters after
 // it. The store must be at the checkpoint with encodedMetadata. readLog is nil if the backup has no log.
 func ReplayLog(
-	store *mvcc.Store, encodedMetadata []byte, readLog backup.LogReader, lastIndex uint64,
+	store *mvcc.Store, encodedMetadata []byte, readLog backup.LogReader, manifest backup.Manifest,
 ) (voterCount int, err error) {
 	metadata, err := decodeMetadata(encodedMetadata)
 	if err != nil {
@@ -134,14 +136,14 @@ func ReplayLog(
 	if err != nil {
 		return 0, err
 	}
-	store.BeginUncommittedLog(decoder.IsProvisional())
+	store.BeginUncommittedLog(decoder.IsProvisional(), kv.Revision(manifest.PublishedRevision))
 	if readLog == nil {
 		return decoder.CountVoters(), nil
 	}
 	stateMachine := &machine{store: store}
 	err = readLog(func(chunk []byte) error { return decoder.DecodeChunk(chunk, stateMachine.Apply) })
-	if err == nil && decoder.GetIndex() != lastIndex {
-		err = fmt.Errorf("%w: its log ends at index %d, expected %d", backup.ErrDamaged, decoder.GetIndex(), lastIndex)
+	if err == nil && decoder.GetIndex() != manifest.LastIndex {
+		err = fmt.Errorf("%w: its log ends at index %d, expected %d", backup.ErrDamaged, decoder.GetIndex(), manifest.LastIndex)
 	}
 	return decoder.CountVoters(), err
 }

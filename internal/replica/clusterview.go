@@ -12,6 +12,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
+	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -30,7 +31,24 @@ func (r *Replica) getClusterView() clusterView {
 	current := r.node.GetStatus()
 	r.supervisor.mutex.Lock()
 	defer r.supervisor.mutex.Unlock()
-	return clusterView{current, r.config.Clock.ReadMonotonic(), maps.Clone(r.supervisor.reports), current.Membership.ListVoterIDs()}
+	view := clusterView{current, r.config.Clock.ReadMonotonic(), maps.Clone(r.supervisor.reports), current.Membership.ListVoterIDs()}
+	view.clearOtherEpochs(r.config.MemberID)
+	return view
+}
+
+// clearOtherEpochs clears the fields of the reports that may describe other entries than the current epoch has at the same
+// indexes. A member that has applied no entry of the current epoch may only lag, or may have entries that were given up.
+func (v clusterView) clearOtherEpochs(ownID uint64) {
+	epoch := rejoin.GetEpoch(v.Term)
+	for id, report := range v.reports {
+		if report.AppliedEpoch != epoch || v.AppliedEpoch != epoch {
+			report.HashSamples = nil
+		}
+		if report.AppliedEpoch < epoch && id != ownID {
+			report.AppliedIndex, report.Revision, report.PutLimitBytes = 0, 0, 0
+		}
+		v.reports[id] = report
+	}
 }
 
 func (v clusterView) getMajority() int { return membership.GetMajority(len(v.voterIDs)) }

@@ -1,11 +1,15 @@
 package replica
 
-import pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
+)
 
 // ListMemberVersions implements bootstrap.Replica.
-func (r *Replica) ListMemberVersions() (applied, pending []*pb.Member, appliedIndex uint64) {
-	appliedMembers, pendingMembers, appliedIndex := r.node.ListMemberVersions()
-	return exportMembers(appliedMembers), exportMembers(pendingMembers), appliedIndex
+func (r *Replica) ListMemberVersions() (applied, pending []*pb.Member, position logentry.Position) {
+	appliedMembers, pendingMembers, position := r.node.ListMemberVersions()
+	return exportMembers(appliedMembers), exportMembers(pendingMembers), position
 }
 
 // IsMemberIDConfirmed implements bootstrap.Replica. The startup completes only after the member has published its name

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/snapshot"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -88,7 +89,8 @@ func (m *machine) openEngine() (Metadata, error) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.engine, m.lastElapsed = engine, -1
+	// The samples of a state that a snapshot replaces can be those of given-up entries.
+	m.engine, m.lastElapsed, m.hashSamples, m.currentSample = engine, -1, nil, hashSample{}
 	return decodeMetadata(engine.GetMetadata())
 }
 
@@ -173,6 +175,12 @@ func (m *machine) PrepareCommands(commands [][]byte, maxBytes int) any {
 }
 
 func (*machine) IsUrgentCommand(command []byte) bool { return mvcc.IsUrgentCommand(command) }
+
+func (m *machine) GetRevision() int64 { return int64(m.store.GetRevision()) }
+
+func (*machine) EncodeJumpNotice(revision int64) []byte {
+	return mvcc.EncodeCommitNotice(kv.Revision(revision))
+}
 
 func (m *machine) addHashSample(sample hashSample) {
 	m.mutex.Lock()

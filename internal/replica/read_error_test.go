@@ -32,9 +32,9 @@ func openFirstMember(disk vfs.FS, memberCount uint64, isFounder bool) (*Replica,
 func requireStoredState(t *testing.T, disk *memfs.FS, memberCount uint64) {
 	r, err := openFirstMember(disk, memberCount, false)
 	require.NoError(t, err)
-	_, _, appliedIndex := r.ListMemberVersions()
+	_, _, position := r.ListMemberVersions()
 	require.NoError(t, r.Close())
-	require.Positive(t, appliedIndex)
+	require.Positive(t, position.Index)
 	require.NotContains(t, strings.Join(disk.ListFiles(), " "), quarantineName)
 }
 

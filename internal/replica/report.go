@@ -19,6 +19,8 @@ type memberReport struct {
 	HashSamples  []hashSample `json:"hashSamples,omitempty"`
 	AppliedIndex uint64       `json:"appliedIndex,omitempty"`
 	Revision     kv.Revision  `json:"revision,omitempty"`
+	// AppliedEpoch is the epoch of the entry at AppliedIndex.
+	AppliedEpoch uint64 `json:"appliedEpoch,omitempty"`
 	versionReport
 
 	receiveTime time.Duration
@@ -27,7 +29,7 @@ type memberReport struct {
 }
 
 func (r *Replica) broadcastReport() {
-	appliedIndex := r.node.GetStatus().AppliedIndex // The measured space includes that entry.
+	current := r.node.GetStatus() // The measured space includes its applied entry.
 	space := r.measureSpace(r.getClusterView().reports[r.config.MemberID].spaceReport)
 	r.supervisor.needsObsoleteSpace.Store(space.needsObsoleteSpace)
 	r.node.SetDiskFull(space.isBelowMargin)
@@ -45,7 +47,8 @@ func (r *Replica) broadcastReport() {
 		spaceReport:  space,
 		IsStalled:    r.fileSystem.isWaiting(),
 		HashSamples:  r.machine.listHashSamples(),
-		AppliedIndex: appliedIndex,
+		AppliedIndex: current.AppliedIndex,
+		AppliedEpoch: current.AppliedEpoch,
 		Revision:     r.GetStore().GetRevision(),
 
 		HidesCompacted: r.config.Policy.HidesCompacted,
@@ -60,7 +63,7 @@ func (r *Replica) broadcastReport() {
 }
 
 func (r *Replica) receiveGossip(from uint64, payload []byte) {
-	if r.receiveReadNotice(payload) {
+	if from != r.config.MemberID && r.node.GetStatus().Membership.IsRemoved(from) || r.receiveReadNotice(payload) {
 		return
 	}
 	var report memberReport

@@ -96,7 +96,7 @@ func (r *Replica) Tick() {
 	// A voter that waits for space refuses renewals.
 	r.node.SetCountsSlowCommits(state.isServing() && !view.isAnyVoterStalled())
 	// A migration takes its revisions from etcd.
-	r.node.SetCanJump(r.GetStore().GetClusterVersion().Has(clusterversion.JumpAfterLoss) && !r.GetStore().IsMigrating())
+	r.node.SetCanJump(r.GetStore().GetClusterVersion().Has(clusterversion.JumpNotice) && !r.GetStore().IsMigrating())
 	r.log.AllowStopRecord(r.GetStore().GetClusterVersion().Has(clusterversion.StopRecord))
 	r.node.SetOmitsRecords(r.GetStore().GetClusterVersion().Has(clusterversion.PartialAppends))
 	r.updateProblems(view)

@@ -206,7 +206,9 @@ func (a *app) newStatusCommand() *cobra.Command {
 func (a *app) listMemberStatuses(ctx context.Context, members []*pb.Member) []memberStatusRecord {
 	records := a.getStatuses(ctx, a.connection.listEndpoints())
 	newest := slices.MaxFunc(records, func(a, b memberStatusRecord) int {
-		return cmp.Or(cmp.Compare(min(len(a.members), 1), min(len(b.members), 1)), cmp.Compare(a.appliedIndex, b.appliedIndex))
+		// An index can be that of an entry which the cluster has given up. Its revision has then jumped.
+		return cmp.Or(cmp.Compare(min(len(a.members), 1), min(len(b.members), 1)),
+			cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.appliedIndex, b.appliedIndex))
 	})
 	if members == nil {
 		members = newest.members

@@ -57,6 +57,10 @@ func RestoreBackup(
 			restored, err = prepareStore(content, target, at)
 			seed = bootstrap.Seed{Revision: int64(restored.Revision), MinVoterCount: restored.VoterCount}
 			seed.Digest = fmt.Sprintf("backup %.16x with --revision %d", content.Checksum, restored.Revision)
+			if content.PublishedRevision != 0 {
+				// An earlier release ignores that field, and can prepare another state from the same file.
+				seed.Digest += fmt.Sprintf(" published up to revision %d", content.PublishedRevision)
+			}
 			if at != nil {
 				seed.Digest += fmt.Sprintf(" as of revision %d", restored.BackupRevision)
 			}
@@ -121,7 +125,7 @@ func readBackupInto(
 		if description.LogEntryCount > 0 {
 			readLog = backup.NewLogReader(ctx, source, description.Checksum)
 		}
-		voterCount, err := replica.ReplayLog(store, engine.GetMetadata(), readLog, description.LastIndex)
+		voterCount, err := replica.ReplayLog(store, engine.GetMetadata(), readLog, description.Manifest)
 		if err != nil {
 			return nil, err
 		}

@@ -29,6 +29,9 @@ const prioritySeedInterval = 4
 // disasterSeedInterval separates the seeds that call runDisaster in place of the independent faults.
 const disasterSeedInterval = 5
 
+// lossSeedInterval separates the seeds that call runLoss in place of the independent faults.
+const lossSeedInterval = 13
+
 // noSnapshotsSeedInterval separates the seeds whose members assume that no disk returns to a snapshot.
 const noSnapshotsSeedInterval = 11
 
@@ -52,6 +55,12 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	c.assumesNoSnapshots = seed%noSnapshotsSeedInterval == noSnapshotsSeedInterval-1
 	c.hasPriorities = seed%prioritySeedInterval == 1
 	err := c.runScenario(func() {
+		if seed%lossSeedInterval == lossSeedInterval-1 {
+			c.foundCluster(drawElement(&c.scheduler, []int{3, 3, 3, 4, 5}))
+			c.workload.checkProgress(c.listCurrentMembers, recoveryTimeout)
+			c.runLoss()
+			return
+		}
 		voterCount := drawElement(&c.scheduler, []int{1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5})
 		isDisaster := seed%disasterSeedInterval == disasterSeedInterval-1
 		switch choice := c.random.IntN(100); {
@@ -113,9 +122,11 @@ type cluster struct {
 	// The first founderCount members found the cluster. clusterID is zero until one of them has done so.
 	founderCount int
 	clusterID    uint64
-	// membership is the newest one that any member has applied.
-	membership membership.Membership
-	leaders    map[uint64]*process // by term
+	// membership is the newest one that any member has applied, and the last of memberships. Those are of epoch.
+	membership  membership.Membership
+	memberships []membership.Membership
+	epoch       uint64
+	leaders     map[uint64]*process // by term
 	// hasOperator lets checkProgress follow the members' advice.
 	hasOperator bool
 	// runningWorker is the coroutine that is executing, or nil.
@@ -262,7 +273,10 @@ func (c *cluster) observeStatus(m *member, status *consensus.Status) {
 		c.recordEvent("shedding", "member %d, for %v", m.id, status.Verdict.Cause)
 	}
 	m.shedsClients = status.Verdict.ShedsClients
-	if status.Membership.Index > c.membership.Index {
+	if status.AppliedEpoch > c.epoch || status.AppliedEpoch == c.epoch && status.Membership.Index > c.membership.Index {
+		if status.AppliedEpoch > c.epoch {
+			c.epoch, c.memberships = status.AppliedEpoch, nil
+		}
 		previousVoterCount := len(c.membership.ListVoterIDs())
 		c.adoptMembership(status.Membership)
 		for _, other := range c.members {

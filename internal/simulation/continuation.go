@@ -13,6 +13,8 @@ import (
 type continuation struct {
 	// minBaseRevision is the last revision that must survive. It is zero until an operator has allowed a loss.
 	minBaseRevision int64
+	// publishedRevision is the last revision that must keep its number: a running survivor had published it.
+	publishedRevision int64
 	// jumpRevision is the target of the first jump, or zero.
 	jumpRevision int64
 	laterChanges map[int64]change
@@ -32,9 +34,10 @@ func (h *history) allowLoss(m *member) {
 	h.laterChanges, h.supersededChanges = map[int64]change{}, map[int64]change{}
 	for _, survivor := range c.listSurvivors() {
 		if survivor.process != nil {
-			h.minBaseRevision = max(h.minBaseRevision, int64(survivor.process.getStore().GetRevision()))
+			h.publishedRevision = max(h.publishedRevision, int64(survivor.process.getStore().GetRevision()))
 		}
 	}
+	h.minBaseRevision = h.publishedRevision
 	if !slices.ContainsFunc(c.members, func(other *member) bool { return other.isLost }) {
 		h.minBaseRevision = max(h.minBaseRevision, h.observedRevision)
 	}
@@ -107,6 +110,9 @@ func (h *history) tryRecordSupersededChange(applied change) (isSuperseded bool) 
 
 // checkSupersededChangesAreHidden exempts a process that has restarted with such a change, and does not serve yet.
 func (h *history) checkSupersededChangesAreHidden(p *process) {
+	if p.member.isLost && p.replica.GetStatus().IsServing && !h.isAfterJump(int64(p.getStore().GetRevision())) {
+		h.cluster.reportViolation("member %d was given up, and serves its earlier state", p.member.id)
+	}
 	if len(h.supersededChanges) == 0 {
 		return
 	}
@@ -133,8 +139,8 @@ func (h *history) listSurvivingValues() map[string]string {
 	return values
 }
 
-// checkJump checks the store of p, which has published the first jump: it has every surviving value, and no revision
-// that a client can read or compare with has other content than at its first assignment.
+// checkJump checks the store of p, which has published the first jump: it has every surviving value and published
+// revision, and no revision that a client can read or compare with has other content than at its first assignment.
 func (h *history) checkJump(p *process) {
 	c, store := h.cluster, p.replica.GetStore()
 	readKeys := func(revision int64) (versions []version, isReadable bool) {
@@ -150,6 +156,11 @@ func (h *history) checkJump(p *process) {
 	for _, revision := range slices.Sorted(maps.Keys(h.supersededChanges)) {
 		if versions, isReadable := readKeys(revision); isReadable {
 			c.reportViolation("revision %d changed: member %d reads %v", revision, p.member.id, versions)
+		}
+	}
+	if oldestRevision := int64(store.GetOldestRevision()); h.publishedRevision >= oldestRevision {
+		if versions, isReadable := readKeys(h.publishedRevision); !p.member.isCorrupted && (!isReadable || !slices.Equal(versions, h.listVersions(h.publishedRevision))) {
+			c.reportViolation("published revision %d changed: member %d reads %v", h.publishedRevision, p.member.id, versions)
 		}
 	}
 	versions, isReadable := readKeys(h.jumpRevision)

@@ -79,10 +79,12 @@ func (c *cluster) loseData(m *member, voterCount int, name string, destroy func(
 }
 
 func (c *cluster) eraseDisk(m *member) {
-	c.loseData(m, c.countStableVoters(), "wiped disk", func() {
-		m.disk.RestoreImage(memfs.New(0).CopyImage())
-		m.isCorrupted, m.hasDamagedIdentity, m.isRestored, m.knowsOfLoss = false, false, false, true
-	})
+	c.loseData(m, c.countStableVoters(), "wiped disk", m.eraseData)
+}
+
+func (m *member) eraseData() {
+	m.disk.RestoreImage(memfs.New(0).CopyImage())
+	m.isCorrupted, m.hasDamagedIdentity, m.isRestored, m.knowsOfLoss = false, false, false, true
 }
 
 func (m *member) listLogFiles() []string {

@@ -271,6 +271,10 @@ func (e *observedEngine) Publish() error {
 	m := e.process.member
 	m.cluster.history.observeOldestRevision(e.process)
 	for _, applied := range e.changes {
+		if m.isLost && !m.cluster.history.isAfterJump(int64(applied.header.Revision)) {
+			// It replays entries that may have been given up, and must not serve them.
+			continue
+		}
 		// At version 1, history ages from the proposal.
 		if e.process.replica.GetStore().GetClusterVersion().Has(clusterversion.CommitNotices) {
 			applied.earliestTime = m.cluster.now
@@ -282,7 +286,7 @@ func (e *observedEngine) Publish() error {
 	}
 	e.changes = nil
 	_, isSuperseded := m.cluster.history.supersededChanges[int64(e.GetRevision())]
-	if !isSuperseded && m.cluster.history.isInsideRestore(int64(e.GetRevision())) {
+	if !isSuperseded && !m.isLost && m.cluster.history.isInsideRestore(int64(e.GetRevision())) {
 		m.cluster.reportViolation("member %d published revision %d, at which a restore is incomplete", m.id, e.GetRevision())
 	}
 	m.cluster.suspendWorker(m, max(0, m.applyStalledUntil-m.cluster.now)+m.cluster.drawDuration(10*time.Microsecond, m.cluster.diskLatency))

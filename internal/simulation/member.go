@@ -12,6 +12,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
 	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/replica"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -80,7 +81,9 @@ type member struct {
 	isSuperseded bool
 	// mayUseSnapshots exempts the member from settings.assumesNoSnapshots.
 	mayUseSnapshots bool
-	// isLost reports that the member never returns.
+	// maxDurablePosition is the most recent end that the member's synced log has ever had.
+	maxDurablePosition logentry.Position
+	// isLost reports that the member never returns, according to its operator.
 	isLost bool
 	// recordedVoterIDs are the voters that the member knew when it last updated its member file.
 	recordedVoterIDs []uint64
@@ -246,6 +249,8 @@ func (m *member) handleExit(err error) {
 			c.violation = errOutsideFaultModel
 		}
 		m.hasLostData = true
+	case errors.Is(err, consensus.ErrLogAbandoned) && m.isLost:
+		c.counts["exit with entries that were given up"]++
 	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.ENOSPC):
 	case errors.Is(err, replica.ErrReopen) && m.hasLostData && !errors.Is(err, consensus.ErrLogRolledBack):
 	case errors.Is(err, replica.ErrReopen) && m.isSuperseded:

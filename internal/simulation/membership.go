@@ -14,7 +14,7 @@ const maxMemberCount = 9
 // adoptMembership starts the members that were added, as their operator would.
 func (c *cluster) adoptMembership(membership membership.Membership) {
 	hasRemoval := len(membership.RemovedIDs) > len(c.membership.RemovedIDs)
-	c.membership = membership
+	c.membership, c.memberships = membership, append(c.memberships, membership)
 	c.recordEvent("membership change", "voters %v of %d members, absent %v", membership.ListVoterIDs(), len(membership.Members), membership.AbsentIDs)
 	if len(membership.AbsentIDs) > 0 {
 		c.counts["absence record"]++

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"flag"
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -85,7 +86,7 @@ var randomlyCaughtBugs = []plantedBug{
 		{"mvcc/window.go", "a.now-a.marks[0].time >= a.policy.Retention", "a.now-a.marks[0].time >= a.policy.Retention/2"},
 	}, "discarded within the retention"},
 	{"keeping an id from a stale member list", []edit{
-		{"bootstrap/agent.go", "stored.IsTentative || appliedIndex == 0", "stored.IsTentative && appliedIndex == 0"},
+		{"bootstrap/agent.go", "stored.IsTentative || position.Index == 0", "stored.IsTentative && position.Index == 0"},
 	}, "stopped as removed, but is a member"},
 	{"founding again after the loss of a disk", []edit{
 		{"bootstrap/report.go", "a.memberFile.update(a.report)", ""},
@@ -109,6 +110,25 @@ var randomlyCaughtBugs = []plantedBug{
 	}, "revision [0-9]+ changed"},
 }
 
+// lossBugs must be caught by the seeds of runLoss.
+var lossBugs = []plantedBug{
+	{"withdrawing a published revision", []edit{
+		{"mvcc/loss.go", "a.confirmRevision(revision)\n\treturn err", "_ = revision\n\treturn err"},
+	}, "published revision [0-9]+ changed"},
+	{"counting the acknowledgement of a given-up entry", []edit{
+		{"consensus/intercept.go", " && n.isAcknowledgementGivenUp(response)", " && false"},
+	}, "no majority has synced"},
+	{"comparing the applied indexes of two epochs", []edit{
+		{"replica/clusterview.go", "view.clearOtherEpochs(r.config.MemberID)", ""},
+	}, "a lost member has returned"},
+	{"installing a given-up snapshot", []edit{
+		{"consensus/snapshot.go", "case n.mayBeGivenUp(fetched):", "case false:"},
+	}, "without which the cluster has continued"},
+	{"keeping a given-up member file", []edit{
+		{"bootstrap/memberfile.go", "current.compareTo(f.content.listVersion) < 0", "current.AppliedIndex < f.content.AppliedIndex"},
+	}, "older than its member file"},
+}
+
 // scriptedBugs remove one rule of the protocol each. The name is that of the scenario that must fail.
 var scriptedBugs = []plantedBug{
 	{"SupersededEntriesOfSurvivorReuseNoRevision", []edit{
@@ -117,6 +137,8 @@ var scriptedBugs = []plantedBug{
 	{"SupersededEntriesAreInvisibleBeforeJump", []edit{
 		{"consensus/apply.go", "batch.IsProvisional = o.state.isProvisional()", "batch.IsProvisional = false"},
 	}, "revision [0-9]+ changed"},
+	{"JumpKeepsRevisionThatLearnerHasPublished", []edit{{"consensus/tick.go", "n.announcePublication()", ""}}, "published revision [0-9]+ changed"},
+	{"GivenUpRemovalStopsNoSurvivor", []edit{{"consensus/epoch.go", "content.RemainingVoterIDs != nil || ", ""}}, "stopped as removed"},
 	{"WithoutSnapshotsDetectsRestoredFiles", []edit{
 		{"wal/origin.go", "> ChangeTimeTolerance", "> time.Hour"},
 	}, "was elected and lacks"},
@@ -310,7 +332,7 @@ var scriptedBugs = []plantedBug{
 }
 
 func TestPlantedBugsMatchSource(t *testing.T) {
-	for _, bug := range slices.Concat(randomlyCaughtBugs, scriptedBugs) {
+	for _, bug := range slices.Concat(randomlyCaughtBugs, lossBugs, scriptedBugs) {
 		t.Run(bug.name, func(t *testing.T) { writeOverlay(t, bug.edits) })
 	}
 }
@@ -322,6 +344,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range randomlyCaughtBugs {
 		t.Run(bug.name, func(t *testing.T) { requireCaught(t, bug, "TestSeeds") })
 	}
+	for _, bug := range lossBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			requireCaught(t, bug, "TestSeeds", fmt.Sprint("-seed=", lossSeedInterval-1), fmt.Sprint("-seed-step=", lossSeedInterval), "-seeds=150")
+		})
+	}
 	for _, bug := range scriptedBugs {
 		t.Run("scenario "+bug.name, func(t *testing.T) {
 			t.Parallel() // A scenario uses one processor.
@@ -330,9 +357,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-func requireCaught(t *testing.T, bug plantedBug, testName string) {
+func requireCaught(t *testing.T, bug plantedBug, testName string, flags ...string) {
 	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=5m", "-overlay", writeOverlay(t, bug.edits), "-run", testName, ".",
 		"-seeds", "3000", "-failure-pattern", bug.expectedViolation, "-max-failures", "1")
+	command.Args = append(command.Args, flags...)
 	output, err := command.CombinedOutput()
 	violation := regexp.MustCompile("-seed .*" + bug.expectedViolation + ".*").Find(output)
 	require.True(t, err != nil && violation != nil, "the simulation did not report %q:\n%.4000s", bug.expectedViolation, output)

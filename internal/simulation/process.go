@@ -104,6 +104,7 @@ func (p *process) observeEffects() {
 	if m.process == nil {
 		return
 	}
+	p.observeDurablePosition()
 	m.cluster.history.checkSupersededChangesAreHidden(p)
 	if h := &m.cluster.history; p.hasUncheckedJump && h.isAfterJump(int64(p.getStore().GetRevision())) {
 		p.hasUncheckedJump = false

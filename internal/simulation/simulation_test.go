@@ -19,6 +19,7 @@ import (
 var (
 	firstSeed   = flag.Uint64("seed", 0, "first seed to run")
 	seedCount   = flag.Uint64("seeds", 300, "number of seeds to run")
+	seedStep    = flag.Uint64("seed-step", 1, "distance between the seeds to run")
 	maxFailed   = flag.Int64("max-failures", 5, "number of failed seeds after which the run stops")
 	stopPattern = flag.String("failure-pattern", "", "regular expression for the failures that count toward -max-failures")
 	isTraced    = flag.Bool("replay", false, "run only the first seed, and print its faults and the members' logs")
@@ -55,7 +56,7 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() {
 			for number := startedCount.Add(1); number <= *seedCount && failedCount.Load() < *maxFailed; number = startedCount.Add(1) {
-				seed := *firstSeed + number - 1
+				seed := *firstSeed + (number-1)**seedStep
 				result, err := Run(seed, getTraceWriter())
 				if err != nil {
 					t.Errorf("-seed %d -replay: %v", seed, err)

@@ -176,6 +176,7 @@ func (w *workload) checkOutcome(p *process, attempt *write, revision int64) {
 		w.cluster.counts["refused write"]++
 	} else {
 		w.cluster.counts["acknowledged write"]++
+		w.cluster.checkDurability(p)
 	}
 	if attempt.revision != revision {
 		w.cluster.reportViolation("member %d answered a write with revision %d, but it was applied at %d", p.member.id, revision, attempt.revision)

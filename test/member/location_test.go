@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/test/internal/processtest"
@@ -126,21 +125,7 @@ func TestCopyOfReachableSingleVoterWaitsForAttestation(t *testing.T) {
 				return err
 			})
 			require.NoError(t, member.WaitUntilReady(cluster.Context))
-			if statement == "--members-lost" {
-				cluster.acceptRewrittenKeys(member)
-			}
 			cluster.RequireAcknowledgedWrites()
 		})
-	}
-}
-
-// acceptRewrittenKeys expects the current revision, that of a jump, for each key whose write no commit notice followed.
-func (c *testCluster) acceptRewrittenKeys(member *localcluster.Member) {
-	response, err := c.NewClient(member).Get(c.Context, "/test/", clientv3.WithPrefix())
-	require.NoError(c.T, err)
-	for _, keyValue := range response.Kvs {
-		if keyValue.ModRevision == response.Header.Revision {
-			c.RevisionsByKey.CompareAndSwap(string(keyValue.Key), keyValue.CreateRevision, keyValue.ModRevision)
-		}
 	}
 }

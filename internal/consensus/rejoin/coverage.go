@@ -8,12 +8,16 @@ import (
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
-// listPossibleRules returns the newest applied rule among reports, and every later rule in any reporter's log.
+// listPossibleRules returns the newest applied rule among reports, and every later rule in any reporter's log. The
+// rules of a log that ends before an applied epoch are outdated or given up, whatever their indexes.
 func listPossibleRules(reports map[uint64]Report) []membership.QuorumRule {
 	var rules []membership.QuorumRule
-	var newestAppliedIndex uint64
+	var newestAppliedEpoch, newestAppliedIndex uint64
 	for _, answer := range reports {
-		if len(answer.Rules) > 0 {
+		newestAppliedEpoch = max(newestAppliedEpoch, answer.AppliedEpoch)
+	}
+	for _, answer := range reports {
+		if len(answer.Rules) > 0 && max(answer.AppliedEpoch, GetEpoch(answer.Last.Term)) >= newestAppliedEpoch {
 			newestAppliedIndex = max(newestAppliedIndex, answer.Rules[0].Index)
 			rules = append(rules, answer.Rules...)
 		}

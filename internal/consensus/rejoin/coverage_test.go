@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
@@ -85,4 +86,15 @@ func parseVoters(voters string) (rule membership.QuorumRule, reports map[uint64]
 		}
 	}
 	return rule, reports
+}
+
+func TestRulesOfEarlierEpochAreNotPossible(t *testing.T) {
+	currentLast := logentry.Position{Term: 1 << epochShift, Index: 20}
+	current, logged := membership.QuorumRule{Index: 5, VoterIDs: []uint64{1, 2, 3}}, membership.QuorumRule{Index: 20, VoterIDs: []uint64{1, 2}}
+	rules := listPossibleRules(map[uint64]Report{
+		1: {Last: currentLast, AppliedEpoch: 1, Rules: []membership.QuorumRule{current}},
+		2: {Last: currentLast, Rules: []membership.QuorumRule{{Index: 1, VoterIDs: []uint64{1}}, logged}},
+		3: {Last: logentry.Position{Term: 2, Index: 900}, Rules: []membership.QuorumRule{{Index: 900, VoterIDs: []uint64{3, 4, 5}}}},
+	})
+	require.ElementsMatch(t, []membership.QuorumRule{current, logged}, rules)
 }

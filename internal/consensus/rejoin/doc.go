@@ -40,6 +40,7 @@
 //
 // Loss. An operator can replace the covering set with the reports of all members that are not lost. That gives up (2), so
 // the fence term starts a new epoch. Every later leader has such a term, and its first entry makes the revision jump.
+// The consensus package's epoch.go keeps the members with given-up entries from affecting the others.
 //
 // Incarnations. A directory that its member left for another one is verified, and yet lacks what the member has
 // promised since. So each process that probes takes a higher incarnation number. Every message of Raft or of this

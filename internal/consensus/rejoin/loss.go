@@ -2,12 +2,19 @@ package rejoin
 
 import (
 	"slices"
+	"time"
 
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
-// epochShift is the position of the epoch in a term. Elections alone never reach it.
-const epochShift = 32
+const (
+	// epochShift is the position of the epoch in a term. Elections alone never reach it.
+	epochShift = 32
+	// epochOrigin is the Unix time of the start of 2026.
+	epochOrigin = 1_767_225_600
+	// maxClockEpoch leaves room for later epochs if a clock is far ahead.
+	maxClockEpoch = 1 << 30
+)
 
 // GetEpoch returns the epoch of term. A log whose epoch rises may lack entries that were committed in an earlier one.
 func GetEpoch(term uint64) uint64 { return term >> epochShift }
@@ -20,7 +27,7 @@ const (
 	ObstacleNoData     Obstacle = "no running voter has data"
 	ObstacleNoMajority Obstacle = "the running voters are no majority"
 	ObstacleLearner    Obstacle = "a running member that is no voter has entries that all running voters lack"
-	ObstacleNoJump     Obstacle = "the revision cannot jump below cluster version 5, or before the cutover of a migration"
+	ObstacleNoJump     Obstacle = "the revision cannot jump below cluster version 6, or before the cutover of a migration"
 )
 
 // Loss is an operator's statement that the voters in LostIDs never return.
@@ -28,6 +35,16 @@ type Loss struct {
 	LostIDs []uint64
 	// SurvivorIDs are the members that were running at that time.
 	SurvivorIDs []uint64
+	// Time is the wall time of the statement.
+	Time time.Time
+}
+
+// chooseFenceTerm returns the first term of an epoch after maxTerm. The lost members can hold an epoch that no reporter
+// knows, and terms that identify other entries there must not be used again. So the epoch is at least the seconds since
+// epochOrigin.
+func (l *Loss) chooseFenceTerm(maxTerm uint64) uint64 {
+	seconds := min(max(0, l.Time.Unix()-epochOrigin), maxClockEpoch)
+	return max(GetEpoch(maxTerm)+1, uint64(seconds)) << epochShift
 }
 
 // AcceptLoss makes an untrusted member accept the reports of all other members in place of a covering set.

@@ -39,8 +39,11 @@ type Report struct {
 	Rules []membership.QuorumRule `json:"rules,omitempty"`
 	// PriorVoterCount is the most voters that an untrusted reporter can have had when it lost data.
 	PriorVoterCount int `json:"priorVoterCount,omitempty"`
-	// CanJump reports that the reporter's state machine skips the revisions of lost entries when the epoch rises.
-	CanJump bool `json:"canJump,omitempty"`
+	// CanJump reports that the reporter's state machine skips the revisions of lost entries when the epoch rises, and
+	// keeps the published ones. The field canJump of cluster version 5 promised only the former.
+	CanJump bool `json:"canJumpAtVersion6,omitempty"`
+	// AppliedEpoch is the epoch of the reporter's last applied entry.
+	AppliedEpoch uint64 `json:"appliedEpoch,omitempty"`
 	// EndUptime is the leader's uptime in the entry at Last. It is set only by a reporter that assumes no disk snapshots,
 	// and whose log is the original.
 	EndUptime *time.Duration `json:"endUptime,omitempty"`

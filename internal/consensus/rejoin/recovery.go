@@ -184,7 +184,7 @@ func (r *Recovery) AdvanceFence(now time.Duration, ownReport Report) Decision {
 	}
 	r.fenceTerm, r.probeTime, r.startsEpoch = maxTerm+2, now, !isCovered
 	if r.startsEpoch {
-		r.fenceTerm = (GetEpoch(maxTerm) + 1) << epochShift
+		r.fenceTerm = r.loss.chooseFenceTerm(maxTerm)
 	}
 	return Decision{MinTerm: r.fenceTerm}
 }

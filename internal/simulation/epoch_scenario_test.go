@@ -1,0 +1,127 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/voskar-cloud/revstore/internal/consensus"
+)
+
+// giveUpMember loses lost, erases wiped, and continues from the data of survivor.
+func giveUpMember(c *cluster, lost, wiped, survivor *member) {
+	c.loseMember(lost)
+	wiped.kill()
+	wiped.eraseData()
+	wiped.hasLostData = true
+	startMembers(wiped, survivor)
+	requireAdvice(c, wiped, lossAdvice)
+	c.attestDisks(true)
+	requireLossAttestation(c, wiped)
+	requireProgress(c, wiped, survivor)
+}
+
+func startLostMember(m *member) {
+	m.downUntil = 0
+	restartMember(m)
+}
+
+// writeWithoutCommitNotice keeps every entry after the next write from the other members, so that no notice of it is committed.
+func writeWithoutCommitNotice(c *cluster, leader *member) {
+	stopClients(c)
+	requireWrite(c, leader)
+	lastIndex := leader.process.replica.GetConsensus().GetAppliedIndex()
+	term := getTerm(leader)
+	holdMessages(c, func(message *raftpb.Message) bool {
+		return message.GetTerm() == term && slices.ContainsFunc(message.GetEntries(), func(e *raftpb.Entry) bool { return e.GetIndex() > lastIndex })
+	})
+	c.runFor(100 * time.Millisecond)
+}
+
+func TestScenarioJumpKeepsRevisionThatFollowerHasPublished(t *testing.T) {
+	runMembershipScenario(t, 3, func(c *cluster, members []*member) {
+		writeWithoutCommitNotice(c, members[0])
+		giveUpMember(c, members[0], members[1], members[2])
+		require.Equal(t, c.history.observedRevision, c.history.publishedRevision)
+	})
+}
+
+// The voter that leads the new epoch has the write, and has not learned of its commit.
+func TestScenarioJumpKeepsRevisionThatLearnerHasPublished(t *testing.T) {
+	runMembershipScenario(t, 3, func(c *cluster, members []*member) {
+		learner, survivor := requireNewMember(c, members[0], true), members[2]
+		stopClients(c)
+		commitIndex, term := members[0].process.replica.GetConsensus().GetAppliedIndex(), getTerm(survivor)
+		holdMessages(c, func(message *raftpb.Message) bool {
+			entries := message.GetEntries()
+			hasLaterEntry := len(entries) > 0 && c.history.observedRevision > int64(survivor.process.getStore().GetRevision())
+			return message.GetTerm() == term && (hasLaterEntry || isSentTo(message, survivor) && len(entries) == 0 && message.GetCommit() > commitIndex)
+		})
+		requireWrite(c, members[0])
+		c.runFor(20 * time.Millisecond)
+		require.Greater(t, learner.process.getStore().GetRevision(), survivor.process.getStore().GetRevision())
+		giveUpMember(c, members[0], members[1], survivor)
+		require.Equal(t, c.history.observedRevision, c.history.publishedRevision)
+	})
+}
+
+// This test is expected to fail: see journal/bugs/jump-renumbers-published-write.md.
+func TestJumpKeepsRevisionThatCrashedSurvivorHasPublished(t *testing.T) {
+	runMembershipScenario(t, 3, func(c *cluster, members []*member) {
+		writeWithoutCommitNotice(c, members[0])
+		survivor := members[2]
+		publishedRevision := survivor.process.getStore().GetRevision()
+		stopMembers(members...)
+		giveUpMember(c, members[0], members[1], survivor)
+		if c.history.publishedRevision < int64(publishedRevision) {
+			t.Skip("expected failure: a survivor that crashes before it has stored a commit index forgets what it has published")
+		}
+	})
+	require.Fail(t, "the expected failure did not occur: remove the skip, and the known issue")
+}
+
+func TestScenarioGivenUpRemovalStopsNoSurvivor(t *testing.T) {
+	runMembershipScenario(t, 3, func(c *cluster, members []*member) {
+		stopClients(c)
+		lost, wiped, survivor := members[0], members[1], members[2]
+		killMembers(survivor)
+		c.removeMember(lost, survivor)
+		c.runFor(time.Second)
+		require.False(t, c.isMember(survivor))
+		giveUpMember(c, lost, wiped, survivor)
+		// The leader would stop the returning member before that has answered the survivor.
+		disconnectMembers(c, members[:1], members[1:2])
+		startLostMember(lost)
+		c.runFor(2 * time.Second)
+		c.loseMember(lost)
+		requireProgress(c, wiped, survivor)
+	})
+}
+
+// The second attestation gives up the whole first epoch, of which none of its members knows.
+func TestScenarioSecondLossReusesNoTerm(t *testing.T) {
+	runMembershipScenario(t, 3, func(c *cluster, members []*member) {
+		stopClients(c)
+		first, wiped, second := members[0], members[1], members[2]
+		giveUpMember(c, first, wiped, second)
+		givenUpTerm := getTerm(second)
+		c.loseMember(second)
+		wiped.kill()
+		wiped.eraseData()
+		wiped.hasLostData, first.isLost, first.downUntil = true, false, 0
+		startMembers(wiped, first)
+		requireAdvice(c, wiped, lossAdvice)
+		c.attestDisks(true)
+		requireLossAttestation(c, wiped)
+		requireProgress(c, wiped, first)
+		require.Greater(t, getTerm(first), givenUpTerm)
+		startLostMember(second)
+		node := second.process.replica.GetConsensus()
+		requireCondition(c, "the returning member stops", func() bool { return errors.Is(node.GetFailure(), consensus.ErrLogAbandoned) })
+		c.loseMember(second)
+	})
+}

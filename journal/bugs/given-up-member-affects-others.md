@@ -1,0 +1,26 @@
+# A member with given-up entries affected the others
+
+**Found by** an independent model tester (ST1). After `attest --members-lost`, a returning member let the leader acknowledge writes with one voter of
+three, made the majority stop serving, supplied a snapshot of the abandoned branch, and left a member file that blocked a later reboot.
+
+**Cause.** Indexes were compared without their term. The Raft term is no fence, because the member adopts it at once.
+
+**Fix.** Each input has a fence, listed in docs/formats/consensus.md. Member lists are ordered by epoch and index, and in `revctl status` by revision.
+The gossip of removed members is dropped.
+
+**The same mistake elsewhere.** The first four were found by reading, and the last in 10 of 3,000 new seeds.
+
+- A returning member told a survivor of a removal that had been given up, and the survivor exited.
+- The quorum rules of recovery reports were ordered by index.
+- A given-up voter's probe made the only voter mark its log as lost.
+- A second attestation from a member of epoch 0 chose epoch 1 again, so equal terms and indexes named different entries. The epoch now comes from the clock.
+- After a snapshot had replaced given-up entries, their hash samples made the member discard its new data.
+
+**Simulation.** Every 13th seed loses a majority of the data, attests, and restarts the lost voters and learners at random. Every acknowledged write
+of every seed is checked against the synced logs of a majority. My first version missed the planted acknowledgement bug in 3,000 seeds: the member
+compared the leader's probe with its checkpoint and exited first. It needs an old checkpoint and a slow replay, which are now faults.
+
+**Cost.** Terms after an attestation have 18 digits. In a cluster that had an attestation under cab6a331, the lag and hashes of members of that release
+are ignored during a rolling upgrade.
+
+**Tests.** `lossBugs` in planted_test.go, `TestScenarioGivenUpRemovalStopsNoSurvivor`, `TestScenarioSecondLossReusesNoTerm`, `TestRulesOfEarlierEpochAreNotPossible`.
