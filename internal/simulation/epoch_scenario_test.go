@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
 // giveUpMember loses lost, erases wiped, and continues from the data of survivor.
@@ -82,6 +83,56 @@ func TestJumpKeepsRevisionThatCrashedSurvivorHasPublished(t *testing.T) {
 		}
 	})
 	require.Fail(t, "the expected failure did not occur: remove the skip, and the known issue")
+}
+
+// giveUpEntries leaves the first of three voters with 200 committed entries that the others have given up.
+func giveUpEntries(c *cluster, members []*member, changeMembers func()) {
+	stopClients(c)
+	killMembers(members[2])
+	for range 200 {
+		members[0].process.schedule(0, func() {
+			members[0].process.replica.GetConsensus().Propose(mvcc.EncodeCommitNotice(0), func(any, error) {})
+		})
+		c.runFor(10 * time.Millisecond)
+	}
+	changeMembers()
+	giveUpMember(c, members[0], members[1], members[2])
+}
+
+func TestScenarioGivenUpEntriesCountAsNoCopy(t *testing.T) {
+	runMembershipScenario(t, 3, func(c *cluster, members []*member) {
+		giveUpEntries(c, members, func() {})
+		c.network.emptiesProbes = true
+		startLostMember(members[0])
+		c.runFor(time.Second)
+		members[1].logStalledUntil = c.now + 300*time.Millisecond
+		requireWrite(c, members[2])
+		requireCondition(c, "the returning member has stopped", func() bool { return c.counts["exit with entries that were given up"] > 0 })
+		c.loseMember(members[0])
+	})
+}
+
+func TestScenarioGivenUpSnapshotIsRefused(t *testing.T) {
+	runMembershipScenario(t, 3, func(c *cluster, members []*member) {
+		giveUpEntries(c, members, func() {})
+		learner := requireNewMember(c, members[2], true)
+		disconnectMembers(c, members[:1], members[1:])
+		disconnectMembers(c, members[1:2], []*member{learner})
+		startLostMember(members[0])
+		c.runFor(time.Second)
+		transferCount := c.counts["snapshot transfer"]
+		c.eraseDisk(learner)
+		requireProgress(c, learner)
+		requireCondition(c, "two members have sent a snapshot", func() bool { return c.counts["snapshot transfer"] > transferCount+1 })
+		c.loseMember(members[0])
+	})
+}
+
+func TestScenarioGivenUpAdditionBlocksNoRestart(t *testing.T) {
+	runMembershipScenario(t, 3, func(c *cluster, members []*member) {
+		giveUpEntries(c, members, func() { c.loseMember(requireNewMember(c, members[0], true)) })
+		c.restartAllMembers()
+	})
 }
 
 func TestScenarioGivenUpRemovalStopsNoSurvivor(t *testing.T) {

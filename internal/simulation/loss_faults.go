@@ -25,13 +25,12 @@ func (c *cluster) runLoss() {
 		}
 	}
 	if c.drawPercent(70) {
-		c.advanceWithout(survivors, minorityCount)
+		c.advanceWithout(survivors[:min(len(survivors), minorityCount)])
 	}
 	c.workload.sendBurst()
 	c.runFor(c.drawDuration(10*time.Microsecond, 8*(c.networkLatency+c.diskLatency)))
 	c.workload.isStopped = true
 	for _, m := range c.members {
-		m.storageStalledUntil = 0
 		if slices.Contains(lostMembers, m) || !slices.Contains(voters, m) && m.downUntil != never {
 			c.loseMember(m)
 		}
@@ -51,20 +50,14 @@ func (c *cluster) runLoss() {
 	}
 }
 
-// advanceWithout stops outdatedCount of survivors, and gives the others many further entries, and possibly another membership.
-func (c *cluster) advanceWithout(survivors []*member, outdatedCount int) {
-	for _, m := range survivors[:min(len(survivors), outdatedCount)] {
+// advanceWithout stops outdated, and gives the others many further entries, and possibly another membership.
+func (c *cluster) advanceWithout(outdated []*member) {
+	for _, m := range outdated {
 		c.crashMember(m)
 		m.restartAfter(longOutage)
 	}
 	c.runFor(time.Second)
-	for _, m := range c.members {
-		if m.process != nil && !slices.Contains(survivors, m) && c.drawPercent(50) {
-			// Its next start replays all of those entries.
-			m.storageStalledUntil = c.now + longOutage
-		}
-	}
-	for range 20 << c.random.IntN(4) {
+	for range drawElement(&c.scheduler, []int{20, 100, 400}) {
 		c.workload.sendBurst()
 		c.runFor(max(10*time.Millisecond, 2*(c.networkLatency+c.diskLatency)))
 	}
@@ -77,16 +70,13 @@ func (c *cluster) advanceWithout(survivors []*member, outdatedCount int) {
 // returnLostMembers restarts each lost member at random times, as a service manager would.
 func (c *cluster) returnLostMembers() {
 	lostMembers := slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return !m.isLost })
+	c.network.emptiesProbes = c.drawPercent(50)
 	var restartMember func(m *member)
 	restartMember = func(m *member) {
 		c.scheduleFault(c.drawDuration(50*time.Millisecond, 2*time.Second), func() {
 			c.recordEvent("return of a lost member", "member %d", m.id)
 			if c.drawPercent(30) {
 				m.kill()
-			}
-			if c.drawPercent(30) {
-				// A member compares only the entries that it has replayed with the leader's.
-				m.applyStalledUntil = c.now + c.drawDuration(100*time.Millisecond, time.Second)
 			}
 			m.downUntil = 0
 			m.start()
@@ -100,7 +90,10 @@ func (c *cluster) returnLostMembers() {
 		(*cluster).crashMember, (*cluster).crashSeveralMembers, (*cluster).isolateMember, (*cluster).stallDisk,
 		(*cluster).transferLeadership, (*cluster).eraseDisk,
 	}
-	faultPercent := drawElement(&c.scheduler, []int{0, 2, 10})
+	if c.drawPercent(40) {
+		kinds = []func(*cluster, *member){(*cluster).eraseDisk}
+	}
+	faultPercent := drawElement(&c.scheduler, []int{0, 4, 20})
 	for endTime := c.now + c.drawDuration(4*time.Second, 10*time.Second); c.now < endTime && c.violation == nil; {
 		// The reference has no keys after a jump, so the other requests cannot be checked.
 		m := drawElement(&c.scheduler, c.listSurvivors())

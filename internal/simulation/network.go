@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/voskar-cloud/revstore/internal/snapshot"
 )
 
@@ -28,6 +30,8 @@ type network struct {
 	unreliablePercent int
 	// replaysMessages makes each new process receive duplicates of messages to its predecessors.
 	replaysMessages bool
+	// emptiesProbes removes the entries from the appends to lost members, as a leader does whose log cache lacks them.
+	emptiesProbes bool
 	// interceptors let a scenario withhold a message, by returning true. It is sent if and when they call send.
 	interceptors []func(message []byte, send func()) bool
 	// messageCounts covers the second that ends at countEndTime.
@@ -70,6 +74,9 @@ func (p *process) Send(to uint64, prefix []byte, payloads ...[]byte) bool {
 		// The transport may or may not have noticed yet.
 		return c.drawPercent(50)
 	}
+	if n.emptiesProbes && target.member.isLost {
+		message = removeEntries(message)
+	}
 	n.applyConditions(route, message)
 	from, discardCount := p.raftID, n.discardCounts[route]
 	deliver := func(receiver *process) {
@@ -96,6 +103,19 @@ func (p *process) Send(to uint64, prefix []byte, payloads ...[]byte) bool {
 		n.sendAfter(route, c.drawDuration(c.networkLatency, 3*time.Second), deliver)
 	}
 	return true
+}
+
+func removeEntries(encoded []byte) []byte {
+	message := decodeRaftMessage(encoded)
+	if message == nil {
+		return encoded
+	}
+	message.Entries = nil
+	emptied, err := proto.MarshalOptions{}.MarshalAppend(encoded[:headerBytes], message)
+	if err != nil {
+		panic(err)
+	}
+	return emptied
 }
 
 // findProcess returns the process that accepts connections for raftID, or nil.

@@ -115,18 +115,9 @@ var lossBugs = []plantedBug{
 	{"withdrawing a published revision", []edit{
 		{"mvcc/loss.go", "a.confirmRevision(revision)\n\treturn err", "_ = revision\n\treturn err"},
 	}, "published revision [0-9]+ changed"},
-	{"counting the acknowledgement of a given-up entry", []edit{
-		{"consensus/intercept.go", " && n.isAcknowledgementGivenUp(response)", " && false"},
-	}, "no majority has synced"},
 	{"comparing the applied indexes of two epochs", []edit{
 		{"replica/clusterview.go", "view.clearOtherEpochs(r.config.MemberID)", ""},
 	}, "a lost member has returned"},
-	{"installing a given-up snapshot", []edit{
-		{"consensus/snapshot.go", "case n.mayBeGivenUp(fetched):", "case false:"},
-	}, "without which the cluster has continued"},
-	{"keeping a given-up member file", []edit{
-		{"bootstrap/memberfile.go", "current.compareTo(f.content.listVersion) < 0", "current.AppliedIndex < f.content.AppliedIndex"},
-	}, "older than its member file"},
 }
 
 // scriptedBugs remove one rule of the protocol each. The name is that of the scenario that must fail.
@@ -138,6 +129,15 @@ var scriptedBugs = []plantedBug{
 		{"consensus/apply.go", "batch.IsProvisional = o.state.isProvisional()", "batch.IsProvisional = false"},
 	}, "revision [0-9]+ changed"},
 	{"JumpKeepsRevisionThatLearnerHasPublished", []edit{{"consensus/tick.go", "n.announcePublication()", ""}}, "published revision [0-9]+ changed"},
+	{"GivenUpEntriesCountAsNoCopy", []edit{
+		{"consensus/intercept.go", " && n.isAcknowledgementGivenUp(response)", " && false"},
+	}, "no majority has synced"},
+	{"GivenUpSnapshotIsRefused", []edit{
+		{"consensus/snapshot.go", "case n.mayBeGivenUp(fetched):", "case false:"},
+	}, "without which the cluster has continued"},
+	{"GivenUpAdditionBlocksNoRestart", []edit{
+		{"bootstrap/memberfile.go", "current.compareTo(f.content.listVersion) < 0", "current.AppliedIndex < f.content.AppliedIndex"},
+	}, "no progress"},
 	{"GivenUpRemovalStopsNoSurvivor", []edit{{"consensus/epoch.go", "content.RemainingVoterIDs != nil || ", ""}}, "stopped as removed"},
 	{"WithoutSnapshotsDetectsRestoredFiles", []edit{
 		{"wal/origin.go", "> ChangeTimeTolerance", "> time.Hour"},

@@ -18,7 +18,7 @@ The gossip of removed members is dropped.
 
 **Simulation.** Every 13th seed loses a majority of the data, attests, and restarts the lost voters and learners at random. Every acknowledged write
 of every seed is checked against the synced logs of a majority. My first version missed the planted acknowledgement bug in 3,000 seeds: the member
-compared the leader's probe with its checkpoint and exited first. It needs an old checkpoint and a slow replay, which are now faults.
+compared the leader's probe with its checkpoint and exited first. It needs a probe without entries, as after an eviction from the log cache, which is now a fault.
 
 **Cost.** Terms after an attestation have 18 digits. In a cluster that had an attestation under cab6a331, the lag and hashes of members of that release
 are ignored during a rolling upgrade.
