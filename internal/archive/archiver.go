@@ -50,7 +50,12 @@ var (
 )
 
 // ForeignClusterError refuses a cluster other than that of the newest point.
-type ForeignClusterError struct{ ArchivedID, ClusterID uint64 }
+type ForeignClusterError struct {
+	ArchivedID, ClusterID uint64
+	// ReusesRevisions reports that the cluster has or will have other content at archived revisions. It can then not
+	// replace the archived one.
+	ReusesRevisions bool
+}
 
 func (e *ForeignClusterError) Error() string {
 	return fmt.Sprintf(
@@ -94,6 +99,8 @@ type archiver struct {
 	// upload is the next base, or nil. No periodic one starts before nextUploadTime.
 	upload         *baseUpload
 	nextUploadTime time.Time
+	// failedBaseCount counts the uploads that have failed since the last base.
+	failedBaseCount int
 	// purgeCount is the number of the last purge request that this archiver has seen, and passedPurgeCount that number
 	// before its last point. Only a base after that point fulfills the request, because a killed archiver can have left
 	// purged versions under the point's sequence.
@@ -306,11 +313,12 @@ func (a *archiver) getPoint(ctx context.Context) (*archivepb.Point, error) {
 		request.PreviousRevision = newest.Revision
 	}
 	point, err := callHedged(ctx, a.CallTimeout, a.Client.GetPoint, request)
-	switch {
-	case err != nil || newest == nil:
+	if err != nil || newest == nil {
 		return point, err
+	}
+	archived, current := newest.CommitUnixNanos, point.PreviousCommitUnixNanos
+	switch reusesRevisions := point.Revision < newest.Revision || current != 0 && current != archived; {
 	case point.ClusterId == newest.ClusterID:
-		archived, current := newest.CommitUnixNanos, point.PreviousCommitUnixNanos
 		switch {
 		case a.hasGap || archived == 0 || archived == current:
 		case current == 0:
@@ -319,8 +327,8 @@ func (a *archiver) getPoint(ctx context.Context) (*archivepb.Point, error) {
 		default:
 			return nil, fmt.Errorf("%w: the cluster was rolled back, and has another revision %d", errGap, newest.Revision)
 		}
-	case newest.ClusterID != a.ReplacedClusterID:
-		return nil, &ForeignClusterError{newest.ClusterID, point.ClusterId}
+	case newest.ClusterID != a.ReplacedClusterID || reusesRevisions:
+		return nil, &ForeignClusterError{newest.ClusterID, point.ClusterId, reusesRevisions}
 	case !a.hasGap:
 		return nil, fmt.Errorf("%w: the cluster was replaced", errGap)
 	}
@@ -375,7 +383,7 @@ func (a *archiver) archivePoint(ctx context.Context) error {
 	if base != nil {
 		a.Logger.Info("archived a base",
 			"point", manifest.Sequence, "revision", base.Revision, "bytes", base.GetSizeBytes())
-		a.status.Bases, a.upload = append(a.status.Bases, manifest), nil
+		a.status.Bases, a.upload, a.failedBaseCount = append(a.status.Bases, manifest), nil, 0
 	}
 	a.hasGap, a.lastHash, a.passedPurgeCount = false, point.Hash, a.purgeCount
 	a.setNewest(manifest)

@@ -2,12 +2,14 @@ package archive
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sort"
 	"sync"
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
 // History reads the versions in an archive by key and by time, without a restore. It is safe for concurrent use.
@@ -30,6 +32,8 @@ type Period struct {
 	// The revisions from OldestRevision to LastRevision are readable, and so are the times from StartTime to EndTime.
 	OldestRevision, LastRevision kv.Revision
 	StartTime, EndTime           time.Time
+	// OldestCommitTime is that of OldestRevision, or 1970 if that has none.
+	OldestCommitTime time.Time
 	// Last is the period's last point.
 	Last *Manifest
 
@@ -45,7 +49,8 @@ type listedSpan struct {
 	isIndexed bool
 }
 
-// ListPeriods returns the periods up to the newest point, oldest first. Their revisions ascend.
+// ListPeriods returns the periods up to the newest point, oldest first. Their revisions ascend. If a later period
+// has assigned all revisions of one again, its LastRevision is below its OldestRevision.
 func (h *History) ListPeriods(ctx context.Context) ([]*Period, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -62,19 +67,15 @@ func (h *History) ListPeriods(ctx context.Context) ([]*Period, error) {
 		return nil, err
 	}
 	var periods []*Period
-	for last := newest; ; {
+	for last, maxRevision := newest, kv.Revision(math.MaxInt64); ; {
 		firstIndex := len(bases) - 1
 		for firstIndex > 0 && bases[firstIndex].Base.GapStartTime.IsZero() {
 			firstIndex--
 		}
 		period := h.newPeriod(bases[firstIndex:], last, indexed)
 		// A cluster that was rolled back has assigned revisions again. They denote their later content.
-		if len(periods) > 0 {
-			period.LastRevision = min(period.LastRevision, periods[len(periods)-1].OldestRevision-1)
-		}
-		if period.OldestRevision <= period.LastRevision {
-			periods = append(periods, period)
-		}
+		period.LastRevision, maxRevision = min(period.LastRevision, maxRevision), min(maxRevision, period.OldestRevision-1)
+		periods = append(periods, period)
 		if firstIndex == 0 {
 			break
 		}
@@ -93,6 +94,7 @@ func (h *History) newPeriod(bases []*Manifest, last *Manifest, indexed []span) *
 	period := &Period{
 		OldestRevision: kv.Revision(first.Revision), LastRevision: kv.Revision(last.Revision),
 		StartTime: first.Time, EndTime: last.Time, Last: last, history: h, bases: bases,
+		OldestCommitTime: time.Unix(0, first.CommitUnixNanos),
 	}
 	remaining := span{first.Base.FirstSequence, last.Sequence, first.Base.Revision, last.Revision}
 	if !first.Base.GapStartTime.IsZero() {
@@ -126,6 +128,23 @@ func (h *History) readManifest(ctx context.Context, sequence int64) (*Manifest, 
 // Contains reports whether revision is readable.
 func (p *Period) Contains(revision kv.Revision) bool {
 	return p.OldestRevision <= revision && revision <= p.LastRevision
+}
+
+// GetCutoverRevision returns the revision at which a migration ended in this period, or zero. A migration starts in an
+// empty store, and no point is archived until it ends.
+func (p *Period) GetCutoverRevision(ctx context.Context) (kv.Revision, error) {
+	if p.OldestRevision > kv.InitialRevision || p.LastRevision == kv.InitialRevision {
+		return 0, nil
+	}
+	type cutoverKey string
+	return loadCached(ctx, &p.history.cache, cutoverKey(p.Last.Checksum), func(ctx context.Context) (kv.Revision, int, error) {
+		state, err := p.history.archive.readState(ctx, p.Last)
+		if err != nil {
+			return 0, 0, err
+		}
+		description, err := mvcc.DescribeState(state)
+		return description.CutoverRevision, entryBytes, err
+	})
 }
 
 // findBase returns the last base whose keys precede revision, which must be readable.

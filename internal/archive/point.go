@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/changepage"
+	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/segment"
@@ -52,13 +54,31 @@ func (a Archive) SelectPoint(ctx context.Context, maxSequence int64, at *time.Ti
 	return point, point.listFiles(ctx)
 }
 
+// IsAfterPrinted reports whether instant is later than any printed form of end, which is rounded up to a millisecond.
+func IsAfterPrinted(instant, end time.Time) bool { return instant.Sub(end) > time.Millisecond }
+
 func (a Archive) findManifest(ctx context.Context, newest *Manifest, at time.Time) (*Manifest, error) {
-	// Printed times are rounded up to a millisecond.
-	if at.Sub(newest.Time) > time.Millisecond {
+	if IsAfterPrinted(at, newest.Time) {
 		return nil, fmt.Errorf("%s ends before that time, at %s", a.Store, historypb.FormatTime(newest.Time))
 	}
-	return searchManifests(ctx, a.readManifest, newest.OldestSequence, newest,
+	found, err := searchManifests(ctx, a.readManifest, newest.OldestSequence, newest,
 		func(manifest *Manifest) bool { return !manifest.Time.Before(at) })
+	if err == nil && found.Sequence > newest.OldestSequence && found.Base != nil &&
+		!found.Base.GapStartTime.IsZero() && !IsAfterPrinted(at, found.Base.GapStartTime) {
+		found, err = a.readManifest(ctx, found.Sequence-1)
+	}
+	if err != nil || found.Revision > int64(kv.InitialRevision) || found.ClusterID != newest.ClusterID {
+		return found, err
+	}
+	state, err := a.readState(ctx, newest)
+	if err != nil {
+		return nil, err
+	}
+	description, err := mvcc.DescribeState(state)
+	if description.CutoverRevision > kv.InitialRevision {
+		return nil, errors.New("that time precedes the cutover of a migration, when only etcd had the data; use a snapshot of etcd, or a later time")
+	}
+	return found, err
 }
 
 // searchManifests returns the first manifest from firstSequence on that is reached, or else last. Those after a reached
@@ -166,9 +186,13 @@ func (p *Point) AppendChanges(ctx context.Context, engine storage.Engine, descri
 	if description.StoreState, err = p.copyNewestAccess(ctx, description.StoreState); err != nil {
 		return err
 	}
-	// Founders compare the checksum. The newest manifest determines all earlier ones.
 	description.CreateTime, description.VoterCount = p.Time, p.VoterCount
-	description.Checksum, _ = hex.DecodeString(p.Newest.Checksum) // It was computed, not read.
+	// Founders compare the checksum, and the state depends on both points.
+	checksum := p.Checksum
+	if p.Sequence != p.Newest.Sequence {
+		checksum = computeChecksum([]byte(p.Checksum + p.Newest.Checksum))
+	}
+	description.Checksum, _ = hex.DecodeString(checksum) // It was computed, not read.
 	return engine.Publish()
 }
 
@@ -199,11 +223,16 @@ func (p *Point) copyNewestAccess(ctx context.Context, state []byte) ([]byte, err
 	if p.Manifest == p.Newest {
 		return state, nil
 	}
-	newest, err := p.archive.readChanges(ctx, p.Newest.Changes[len(p.Newest.Changes)-1])
+	newestState, err := p.archive.readState(ctx, p.Newest)
 	if err != nil {
 		return nil, err
 	}
-	return mvcc.CopyAccess(state, newest.state)
+	return mvcc.CopyAccess(state, newestState)
+}
+
+func (a Archive) readState(ctx context.Context, manifest *Manifest) ([]byte, error) {
+	last, err := a.readChanges(ctx, manifest.Changes[len(manifest.Changes)-1])
+	return last.state, err
 }
 
 // changeFile is a decoded archivepb.ChangeFile.

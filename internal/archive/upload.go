@@ -171,7 +171,8 @@ func newTwoClustersError(firstID, secondID uint64) error {
 
 // baseUpload copies a backup in the background, while points continue.
 type baseUpload struct {
-	cancel context.CancelFunc
+	cancel       context.CancelFunc
+	maxPartBytes int
 	// The fields below are valid once done is closed.
 	done      chan struct{}
 	base      Base
@@ -182,7 +183,8 @@ type baseUpload struct {
 func (a *archiver) startUpload(ctx context.Context) {
 	a.indexer.finishSpan() // The points from here on outlive the earlier ones.
 	ctx, cancel := context.WithCancel(ctx)
-	upload := &baseUpload{cancel: cancel, done: make(chan struct{})}
+	// A link that allows bursts makes the first parts seem fast.
+	upload := &baseUpload{cancel: cancel, maxPartBytes: max(partBytes>>(2*a.failedBaseCount), minPartBytes), done: make(chan struct{})}
 	upload.base = Base{
 		FirstSequence: a.getNextSequence(), Recipients: a.Recipients.ListKeys(),
 		PurgeCount: a.countPassedPurges(),
@@ -234,6 +236,7 @@ func (a *archiver) getCompletedBase(ctx context.Context) (*Base, error) {
 	}
 	if err := a.upload.err; err != nil {
 		a.discardUpload(ctx)
+		a.failedBaseCount++
 		a.nextUploadTime = time.Now().Add(baseRetryIntervalCount * a.Interval)
 		return nil, fmt.Errorf("upload a base: %w", err)
 	}
@@ -259,7 +262,7 @@ func (a *archiver) uploadBackup(ctx context.Context, upload *baseUpload) error {
 		uploads.startUpload(func() (File, error) {
 			startTime := time.Now()
 			file, err := a.uploadFile(ctx, upload.base.FirstSequence, content)
-			writer.targetBytes.Store(choosePartBytes(len(content), time.Since(startTime)))
+			writer.targetBytes.Store(min(choosePartBytes(len(content), time.Since(startTime)), int64(upload.maxPartBytes)))
 			return file, err
 		})
 	}

@@ -26,7 +26,7 @@ type keyClient struct {
 func (c keyClient) Range(
 	ctx context.Context, request *pb.RangeRequest, options ...grpc.CallOption,
 ) (*pb.RangeResponse, error) {
-	if c.live != nil && !c.layout.Load().isArchived(request) {
+	if c.live != nil && !c.layout.Load().isArchived(kv.Revision(request.Revision)) {
 		requestCtx, cancel := c.live.LimitContext(ctx)
 		defer cancel()
 		response, err := clientv3.RetryKVClient(c.live.Client).Range(requestCtx, request, options...)
@@ -42,10 +42,6 @@ func (c keyClient) Range(
 	result := response.Responses[0].GetResponseRange()
 	result.Header = response.Header
 	return result, nil
-}
-
-func (l *layout) isArchived(request *pb.RangeRequest) bool {
-	return l.window == nil || 0 < request.Revision && kv.Revision(request.Revision) < l.getWindowStart()
 }
 
 // Txn divides a transaction that only reads between the archive and the cluster. The cluster gets any other.
@@ -73,7 +69,7 @@ func (c keyClient) Txn(
 func (c keyClient) readJoined(
 	ctx context.Context, current *layout, reads []*pb.RequestOp, options []grpc.CallOption,
 ) (response *pb.TxnResponse, err error) {
-	isArchived := func(read *pb.RequestOp) bool { return current.isArchived(read.GetRequestRange()) }
+	isArchived := func(read *pb.RequestOp) bool { return current.isArchived(kv.Revision(read.GetRequestRange().Revision)) }
 	response = &pb.TxnResponse{Header: &pb.ResponseHeader{Revision: current.getRevision()}, Succeeded: true}
 	liveReads := slices.DeleteFunc(slices.Clone(reads), isArchived)
 	if current.window != nil && (len(liveReads) > 0 || len(reads) == 0) {

@@ -4,14 +4,19 @@
 // A gap divides the history into periods. Each can be read, but no list of changes crosses a gap: one that starts in an
 // earlier period is refused, and any other ends at the gap as it would at the start of the window.
 //
+// A revision belongs to the cluster if that can read it, and otherwise to at most one period. A time belongs to the period
+// that covers it, and otherwise to the cluster. Each refusal has one meaning:
+//
+//   - The compacted error: the state precedes all history, or neither has the skipped revision.
+//   - A historypb.HistoryGap: the state precedes a cutover or an import, or a restore has lost it.
+//   - FailedPrecondition: the state is in a gap or after the archive, or its revision was assigned again.
+//
 // A Source is safe for concurrent use.
 package historysource
 
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -48,14 +53,6 @@ type Source struct {
 	layout atomic.Pointer[layout]
 }
 
-// layout is the immutable result of a look at the archive and the window.
-type layout struct {
-	periods  []*archive.Period
-	loadTime time.Time
-	// window is nil without a cluster.
-	window *historypb.GetRetentionResponse
-}
-
 // OpenArchive joins stored and the window of live, which may be nil. It fails with ErrForeignArchive if the two do not
 // belong together.
 func OpenArchive(ctx context.Context, stored archive.Archive, live *client.Client) (*Source, error) {
@@ -82,21 +79,69 @@ func (s *Source) newClient() *client.Client {
 	return client.WrapHistory(joined, historyClient{historypb.NewHistoryClient(connection), s})
 }
 
-// OpenPeriodBeforeGap returns a client whose history is the period with revision, and that period's last revision. It
-// returns nil unless a gap follows revision. The client need not be closed.
-func (s *Source) OpenPeriodBeforeGap(revision int64) (_ *client.Client, lastRevision int64) {
-	current := s.layout.Load()
-	period := current.findPeriod(kv.Revision(revision))
-	if period == nil || period.LastRevision >= current.getWindowStart() {
-		return nil, 0
-	}
-	earlier := &Source{}
-	earlier.layout.Store(&layout{periods: []*archive.Period{period}})
-	return earlier.newClient(), int64(period.LastRevision)
+// deriveSource returns a Source whose layout has the changes of edit. It need not be closed.
+func (s *Source) deriveSource(edit func(*layout)) *Source {
+	derived, current := &Source{archive: s.archive, live: s.live}, new(*s.layout.Load())
+	edit(current)
+	derived.layout.Store(current)
+	derived.Client = derived.newClient()
+	return derived
 }
 
+// ServeBranches returns a Source that also reads the revisions of each Branch. It is not for a caller that derives the
+// bounds of its reads from the cluster's revisions, because those could fall into a branch.
+func (s *Source) ServeBranches() *Source {
+	return s.deriveSource(func(current *layout) { current.servesBranches = true })
+}
+
+// EndListsAtGap returns a Source that has the history after the last gap, for a caller that reads the earlier one from
+// a Period.
+func (s *Source) EndListsAtGap() *Source {
+	return s.deriveSource(func(current *layout) { current.servesBranches, current.endsListsAtGap = false, true })
+}
+
+// Period is a part of the archive that a gap separates from the present.
+type Period struct {
+	// Client has only this history, and need not be closed.
+	Client                       *client.Client
+	OldestRevision, LastRevision int64
+	StartTime                    time.Time
+}
+
+// ListPeriodsBeforeGap returns the period with revision and the later ones that a gap follows, oldest first. It returns
+// none unless a gap follows revision.
+func (s *Source) ListPeriodsBeforeGap(revision int64) (periods []Period) {
+	current := s.layout.Load()
+	first := current.findPeriod(kv.Revision(revision))
+	if first == nil || !current.isBeforeGap(first, kv.Revision(revision)) {
+		return nil
+	}
+	for _, period := range current.periods[slices.Index(current.periods, first):] {
+		if period == first || current.isBeforeGap(period, period.OldestRevision) {
+			earlier := &Source{}
+			earlier.layout.Store(&layout{archived: []*archive.Period{period}, periods: []*archive.Period{period}})
+			periods = append(periods,
+				Period{earlier.newClient(), int64(period.OldestRevision), int64(period.LastRevision), period.StartTime})
+		}
+	}
+	return periods
+}
+
+// IsPeriodStart reports whether the archive has the state of revision, and nothing has its predecessor.
+func (s *Source) IsPeriodStart(revision int64) bool {
+	current := s.layout.Load()
+	period := current.findPeriod(kv.Revision(revision))
+	return period != nil && int64(period.OldestRevision) == revision && current.isArchived(period.OldestRevision)
+}
+
+// ListGaps returns those that were known at the last read, oldest first.
+func (s *Source) ListGaps() []Gap { return s.layout.Load().listGaps() }
+
+// ListBranches is ListGaps for branches.
+func (s *Source) ListBranches() []Branch { return slices.Clone(s.layout.Load().branches) }
+
 // GetEndTime returns the time of the newest point that has been seen.
-func (s *Source) GetEndTime() time.Time { return s.layout.Load().getNewest().EndTime }
+func (s *Source) GetEndTime() time.Time { return s.layout.Load().getEndTime() }
 
 // GetOldestRevision returns the first revision of the oldest period that has been seen.
 func (s *Source) GetOldestRevision() int64 { return int64(s.layout.Load().periods[0].OldestRevision) }
@@ -114,7 +159,10 @@ func (s *Source) loadLayout(ctx context.Context) (_ *layout, err error) {
 	}
 	if s.isOutdated(current) || s.live != nil && current.getNewest().LastRevision < current.getWindowStart() {
 		current.loadTime = time.Now()
-		if current.periods, err = s.archive.ListPeriods(ctx); err != nil {
+		if current.archived, err = s.archive.ListPeriods(ctx); err == nil {
+			err = s.setPeriods(ctx, current)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -132,150 +180,6 @@ func (s *Source) getLayout(ctx context.Context) (*layout, error) {
 		return current, nil
 	}
 	return s.loadLayout(ctx)
-}
-
-// checkOrigin accepts an archive that agrees with the window on a commit time, as after a restore. Without a common
-// revision, it needs the cluster's id.
-func (s *Source) checkOrigin(ctx context.Context, current *layout) error {
-	requestCtx, cancel := s.live.LimitContext(ctx)
-	defer cancel()
-	response, err := s.live.Txn(requestCtx).Commit()
-	if err != nil {
-		return err
-	}
-	archivedID, liveID := current.getNewest().Last.ClusterID, response.Header.GetClusterId()
-	isRelated := archivedID == liveID
-	if joined := current.getJoined(); joined != nil {
-		header, err := findHeader(ctx, joined, current.getWindowStart())
-		if err != nil {
-			return err
-		}
-		isRelated = header.CommitUnixNanos == current.window.OldestCommitUnixNanos
-	} else if !isRelated {
-		if isRelated, err = s.hasCommonRevision(ctx, current.periods); err != nil {
-			return err
-		}
-	}
-	if !isRelated {
-		return fmt.Errorf("%w: it holds cluster %x, whose history cluster %x does not continue",
-			ErrForeignArchive, archivedID, liveID)
-	}
-	return nil
-}
-
-// hasCommonRevision reports whether the window has the start or the end of one of periods. A cluster that was restored
-// to an earlier point has only the start, of which revision 1 has no commit time.
-func (s *Source) hasCommonRevision(ctx context.Context, periods []*archive.Period) (bool, error) {
-	for _, period := range slices.Backward(periods) {
-		for _, revision := range []kv.Revision{period.LastRevision, max(period.OldestRevision, 2)} {
-			commitTime, err := s.live.GetCommitTime(ctx, int64(revision))
-			if err != nil || commitTime.IsZero() {
-				continue // The window lacks that revision.
-			}
-			header, err := findHeader(ctx, period, revision)
-			if err != nil || commitTime.Equal(client.ConvertUnixNanos(header.CommitUnixNanos)) {
-				return err == nil, err
-			}
-		}
-	}
-	return false, nil
-}
-
-func (l *layout) getNewest() *archive.Period { return l.periods[len(l.periods)-1] }
-
-// getWindowStart returns the oldest revision that the cluster serves.
-func (l *layout) getWindowStart() kv.Revision {
-	if l.window == nil {
-		return math.MaxInt64
-	}
-	return kv.Revision(l.window.OldestRevision)
-}
-
-// findPeriod returns the period with revision, or nil. No revision inside the window has one: those that the cluster
-// refuses were skipped by its restore, and are not part of its history.
-func (l *layout) findPeriod(revision kv.Revision) *archive.Period {
-	index := slices.IndexFunc(l.periods, func(period *archive.Period) bool { return period.Contains(revision) })
-	if index < 0 || revision > l.getWindowStart() {
-		return nil
-	}
-	return l.periods[index]
-}
-
-// getJoined returns the period that extends the window, or nil. Without a cluster, that is the newest one.
-func (l *layout) getJoined() *archive.Period {
-	if l.window == nil {
-		return l.getNewest()
-	}
-	if period := l.findPeriod(l.getWindowStart()); period != nil && period.OldestRevision < l.getWindowStart() {
-		return period
-	}
-	return nil
-}
-
-// resolveRevision returns the period with revision, where zero is the archive's last, or the error of a server.
-func (l *layout) resolveRevision(revision kv.Revision) (*archive.Period, kv.Revision, error) {
-	if revision <= 0 {
-		revision = l.getNewest().LastRevision
-	}
-	switch period := l.findPeriod(revision); {
-	case period != nil:
-		return period, revision, nil
-	case l.window == nil && revision > l.getNewest().LastRevision:
-		return nil, 0, rpctypes.ErrGRPCFutureRev
-	default:
-		return nil, 0, rpctypes.ErrGRPCCompacted
-	}
-}
-
-// getRevision returns the revision for the header of a response from the archive.
-func (l *layout) getRevision() int64 {
-	if l.window == nil {
-		return int64(l.getNewest().LastRevision)
-	}
-	return l.window.Revision
-}
-
-// Gap is a part of the history that neither the archive nor the window has.
-type Gap struct {
-	// LastRevision and StartTime are the last readable ones before it, and NextRevision and EndTime the first after it.
-	LastRevision, NextRevision kv.Revision
-	StartTime, EndTime         time.Time
-}
-
-// ListGaps returns those that were known at the last read, oldest first.
-func (s *Source) ListGaps() []Gap { return s.layout.Load().listGaps() }
-
-func (l *layout) listGaps() (gaps []Gap) {
-	for index, period := range l.periods {
-		if period.LastRevision >= l.getWindowStart() || l.window == nil && period == l.getNewest() {
-			break
-		}
-		gap := Gap{
-			period.LastRevision, l.getWindowStart(),
-			period.EndTime, client.ConvertUnixNanos(l.window.GetOldestCommitUnixNanos()),
-		}
-		if index+1 < len(l.periods) && l.periods[index+1].OldestRevision < gap.NextRevision {
-			gap.NextRevision, gap.EndTime = l.periods[index+1].OldestRevision, l.periods[index+1].StartTime
-		}
-		gaps = append(gaps, gap)
-	}
-	return gaps
-}
-
-// Describe names the bounds of the gap.
-func (g Gap) Describe(formatTime func(time.Time) string) string {
-	return fmt.Sprintf("a gap from %s (revision %d) to %s (revision %d)",
-		formatTime(g.StartTime), g.LastRevision, formatTime(g.EndTime), g.NextRevision)
-}
-
-// refuseGap returns the error for the first gap that matches, or else otherErr.
-func (l *layout) refuseGap(consequence string, matches func(Gap) bool, otherErr error) error {
-	gaps := l.listGaps()
-	if index := slices.IndexFunc(gaps, matches); index >= 0 {
-		return status.Errorf(codes.FailedPrecondition, "the archive has %s, %s",
-			gaps[index].Describe(historypb.FormatTime), consequence)
-	}
-	return otherErr
 }
 
 func isCompacted(err error) bool { return errors.Is(rpctypes.Error(err), rpctypes.ErrCompacted) }

@@ -1,6 +1,7 @@
 package historysource
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -47,20 +48,29 @@ func (c historyClient) GetRetention(
 func (c historyClient) ResolveTime(
 	ctx context.Context, request *historypb.ResolveTimeRequest, options ...grpc.CallOption,
 ) (*historypb.ResolveTimeResponse, error) {
-	missingErr := rpctypes.ErrGRPCCompacted
+	var liveResponse *historypb.ResolveTimeResponse
+	liveErr := rpctypes.ErrGRPCCompacted
+	_, isTime := request.Query.(*historypb.ResolveTimeRequest_UnixNanos)
 	if c.live != nil {
-		response, err := c.HistoryClient.ResolveTime(ctx, request, options...)
-		if missingErr = err; !isCompacted(err) {
-			return response, err
+		liveResponse, liveErr = c.HistoryClient.ResolveTime(ctx, request, options...)
+		if liveErr == nil && !isTime || liveErr != nil && !isCompacted(liveErr) && findHistoryGap(liveErr) == nil {
+			return liveResponse, liveErr
 		}
 	}
-	current, err := c.loadLayout(ctx)
+	loadLayout := c.loadLayout
+	if liveErr == nil {
+		loadLayout = c.getLayout
+	}
+	current, err := loadLayout(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var header kv.RevisionHeader
-	if _, isTime := request.Query.(*historypb.ResolveTimeRequest_UnixNanos); isTime {
-		header, err = current.findTime(ctx, time.Unix(0, request.GetUnixNanos()), missingErr)
+	if isTime {
+		liveHeader := kv.RevisionHeader{
+			Revision: kv.Revision(liveResponse.GetRevision()), CommitUnixNanos: liveResponse.GetCommitUnixNanos(),
+		}
+		header, err = current.findTime(ctx, time.Unix(0, request.GetUnixNanos()), liveHeader, liveErr)
 	} else {
 		header, err = current.findRevision(ctx, kv.Revision(request.GetRevision()))
 	}
@@ -70,6 +80,16 @@ func (c historyClient) ResolveTime(
 	return &historypb.ResolveTimeResponse{
 		Revision: int64(header.Revision), CommitUnixNanos: header.CommitUnixNanos,
 	}, nil
+}
+
+// findHistoryGap returns the detail of a server's error, or nil.
+func findHistoryGap(err error) *historypb.HistoryGap {
+	for _, detail := range status.Convert(err).Details() {
+		if gap, isGap := detail.(*historypb.HistoryGap); isGap {
+			return gap
+		}
+	}
+	return nil
 }
 
 func findHeader(ctx context.Context, period *archive.Period, revision kv.Revision) (kv.RevisionHeader, error) {
@@ -85,34 +105,94 @@ func (l *layout) findRevision(ctx context.Context, requested kv.Revision) (kv.Re
 	return findHeader(ctx, period, revision)
 }
 
-// findTime fails with missingErr for a time before the archive.
+// findTime returns the revision that was current at instant. liveHeader and liveErr are the cluster's answer, which
+// describes another history if that was founded or rolled back later.
 func (l *layout) findTime(
-	ctx context.Context, instant time.Time, missingErr error,
-) (header kv.RevisionHeader, err error) {
-	// Printed times are rounded up to a millisecond.
-	isAfter := func(end time.Time) bool { return instant.Sub(end) > time.Millisecond }
-	index := slices.IndexFunc(l.periods, func(period *archive.Period) bool {
-		return !instant.Before(period.StartTime) && !isAfter(period.EndTime)
-	})
-	if index < 0 {
-		if end := l.getNewest().EndTime; l.window == nil && isAfter(end) {
-			return header, status.Errorf(codes.FailedPrecondition, "the archive ends before that time, at %s",
-				historypb.FormatTime(end))
-		}
-		isInside := func(gap Gap) bool { return instant.After(gap.StartTime) && instant.Before(gap.EndTime) }
-		return header, l.refuseGap(insideGap, isInside, missingErr)
+	ctx context.Context, instant time.Time, liveHeader kv.RevisionHeader, liveErr error,
+) (kv.RevisionHeader, error) {
+	period := l.findPeriodAt(instant, liveErr != nil)
+	switch {
+	case period == nil && liveErr == nil && (liveHeader.Revision > kv.InitialRevision || !l.hasReassignedRevisions()):
+		return liveHeader, nil
+	case period == nil:
+		return kv.RevisionHeader{}, l.explainMissingTime(instant, cmp.Or(liveErr, rpctypes.ErrGRPCCompacted))
+	case liveErr == nil && l.isShared(period, kv.Revision(period.Last.Revision)) &&
+		(period.Contains(liveHeader.Revision) || instant.After(period.EndTime)):
+		return liveHeader, nil
 	}
-	header, err = l.periods[index].FindHeader(ctx, func(header kv.RevisionHeader) bool {
+	header, err := period.FindHeader(ctx, func(header kv.RevisionHeader) bool {
 		return header.CommitUnixNanos > instant.UnixNano()
 	})
-	switch {
-	case err != nil:
+	if err != nil {
 		return header, err
-	case l.findPeriod(header.Revision) != l.periods[index]:
+	}
+	if !l.isShared(period, header.Revision) && !l.isInBranch(header.Revision) {
 		return header, status.Errorf(codes.FailedPrecondition,
 			"that time has revision %d, which the cluster has since assigned again or skipped; "+
 				`"revctl snapshot restore --archive --at" restores its state`, header.Revision)
-	default:
-		return header, mvcc.CheckTimeUncertainty(instant.UnixNano(), header)
 	}
+	return header, cmp.Or(checkCutover(ctx, period, header.Revision), mvcc.CheckTimeUncertainty(instant.UnixNano(), header))
+}
+
+// findPeriodAt returns the element of l.archived that covers instant, or nil. With acceptsFirstCommit, that includes the
+// printed commit time of its first revision.
+func (l *layout) findPeriodAt(instant time.Time, acceptsFirstCommit bool) *archive.Period {
+	var found *archive.Period
+	for index, period := range l.archived {
+		isPresent := l.window == nil && index == len(l.archived)-1
+		switch {
+		case period.Last.Revision == int64(kv.InitialRevision) && !isPresent:
+			// The store was empty, but the data can have been in etcd.
+		case !instant.Before(period.StartTime) && !archive.IsAfterPrinted(instant, period.EndTime):
+			return period
+		case acceptsFirstCommit && found == nil && !instant.Before(period.OldestCommitTime) &&
+			!archive.IsAfterPrinted(instant, period.OldestCommitTime):
+			found = period
+		}
+	}
+	return found
+}
+
+// isShared reports whether revision of archived, which is an element of l.archived, denotes the same state here.
+func (l *layout) isShared(archived *archive.Period, revision kv.Revision) bool {
+	return slices.ContainsFunc(l.periods, func(period *archive.Period) bool {
+		return period.Last == archived.Last && period.Contains(revision)
+	}) && !slices.ContainsFunc(l.branches, func(branch Branch) bool { return branch.contains(revision) })
+}
+
+func (l *layout) hasReassignedRevisions() bool {
+	return slices.ContainsFunc(l.archived, func(period *archive.Period) bool {
+		lastRevision := kv.Revision(period.Last.Revision)
+		return lastRevision > kv.InitialRevision && !l.isShared(period, lastRevision) &&
+			!slices.ContainsFunc(l.branches, func(branch Branch) bool { return branch.contains(lastRevision) })
+	})
+}
+
+// explainMissingTime returns the error for a time that no period covers, and that the cluster refuses with liveErr.
+func (l *layout) explainMissingTime(instant time.Time, liveErr error) error {
+	liveGap, oldest := findHistoryGap(liveErr), l.periods[0]
+	switch {
+	case l.window == nil && instant.After(l.getEndTime()):
+		return status.Errorf(codes.FailedPrecondition, "the archive ends before that time, at %s",
+			historypb.FormatTime(l.getEndTime()))
+	case liveGap.GetStartUnixNanos() != 0:
+		return liveErr
+	case instant.Before(oldest.StartTime) && oldest.LastRevision > kv.InitialRevision &&
+		int64(oldest.LastRevision) < liveGap.GetRevision():
+		return rpctypes.ErrGRPCCompacted // The history starts before that import.
+	}
+	isInside := func(gap Gap) bool { return instant.After(gap.StartTime) && instant.Before(gap.EndTime) }
+	return l.refuseGap(insideGap, isInside, liveErr)
+}
+
+// checkCutover refuses revision if a migration has copied it, because it then has the time of its copy.
+func checkCutover(ctx context.Context, period *archive.Period, revision kv.Revision) error {
+	cutoverRevision, err := period.GetCutoverRevision(ctx)
+	if err != nil || revision >= cutoverRevision {
+		return err
+	}
+	cutover, err := findHeader(ctx, period, cutoverRevision)
+	return cmp.Or(err, mvcc.NewHistoryGapError(&historypb.HistoryGap{
+		Revision: int64(cutoverRevision), EndUnixNanos: cutover.CommitUnixNanos,
+	}))
 }

@@ -27,8 +27,6 @@ const (
 	maxPageValueBytes   = 32 << 20
 )
 
-const acrossGap = "so the changes across it are unknown"
-
 // listPhase is the source of a page.
 type listPhase int
 
@@ -91,26 +89,18 @@ func (p *versionPage) selectStart(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	revision, period := kv.Revision(p.request.MaxRevision), current.getJoined()
+	revision := kv.Revision(p.request.MaxRevision)
 	switch {
-	case current.window == nil || 0 < revision && revision < current.getWindowStart():
+	case current.isArchived(revision):
 		p.position.Phase = phaseArchive
-		if period, revision, err = current.resolveRevision(revision); err != nil {
+		if _, revision, err = current.resolveRevision(revision); err != nil {
 			return err
 		}
-	case period != nil:
+	case current.getJoined() != nil:
 		p.position.Phase = phaseWindow
 	}
 	p.position.Revision = revision
-	// A list that starts at a readable state must have every change since.
-	stateRevision := kv.Revision(p.request.MinRevision - 1)
-	if earlier := current.findPeriod(stateRevision); earlier != nil && earlier != period {
-		isCrossed := func(gap Gap) bool {
-			return stateRevision <= gap.LastRevision && (revision <= 0 || revision > gap.LastRevision)
-		}
-		return current.refuseGap(acrossGap, isCrossed, nil)
-	}
-	return nil
+	return current.checkList(kv.Revision(p.request.MinRevision-1), revision)
 }
 
 // addWindowVersions forwards the request. The archive continues after the last version that the cluster lists, because

@@ -13,6 +13,8 @@ type StateDescription struct {
 	IsMigrating    bool
 	PurgeRevision  kv.Revision
 	ClusterVersion clusterversion.Version
+	// CutoverRevision is zero unless a migration has completed.
+	CutoverRevision kv.Revision
 }
 
 // DescribeState decodes a result of Store.MarshalState without an engine.
@@ -20,6 +22,6 @@ func DescribeState(encodedState []byte) (StateDescription, error) {
 	decoded, leases, err := unmarshalState(encodedState)
 	return StateDescription{
 		decoded.revision, decoded.window.oldestRevision, len(leases), decoded.migration.Phase.IsForwarding(),
-		decoded.purgeRevision, decoded.clusterVersion,
+		decoded.purgeRevision, decoded.clusterVersion, decoded.migration.CutoverRevision,
 	}, err
 }

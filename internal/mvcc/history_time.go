@@ -73,7 +73,7 @@ func (v *sharedView) checkTime(unixNanos int64, header kv.RevisionHeader) error 
 	// A copied revision has the time of its copy, so etcd may have been at any later one up to the cutover.
 	if cutoverRevision := v.summary.migration.CutoverRevision; header.Revision < cutoverRevision {
 		cutover, err := v.GetHeader(cutoverRevision)
-		return cmp.Or(err, newHistoryGapError(&historypb.HistoryGap{Revision: int64(cutoverRevision), EndUnixNanos: cutover.CommitUnixNanos}))
+		return cmp.Or(err, NewHistoryGapError(&historypb.HistoryGap{Revision: int64(cutoverRevision), EndUnixNanos: cutover.CommitUnixNanos}))
 	}
 	gap := &historypb.HistoryGap{Revision: int64(header.Revision), EndUnixNanos: v.summary.clusterStartUnixNanos}
 	if header.Revision == kv.InitialRevision {
@@ -102,7 +102,7 @@ func (v *sharedView) checkTime(unixNanos int64, header kv.RevisionHeader) error 
 	if gap.EndUnixNanos != 0 && unixNanos >= gap.EndUnixNanos {
 		return nil
 	}
-	return newHistoryGapError(gap)
+	return NewHistoryGapError(gap)
 }
 
 // checkLostRevisions refuses the times after startUnixNanos that select revision, if its successors were skipped. Only
@@ -122,7 +122,7 @@ func (r reader) checkLostRevisions(revision kv.Revision, startUnixNanos int64) e
 		return header.Revision != revision
 	})
 	jump, jumpErr := r.GetHeader(revision + 1 + kv.Revision(skippedCount))
-	return cmp.Or(err, jumpErr, newHistoryGapError(&historypb.HistoryGap{
+	return cmp.Or(err, jumpErr, NewHistoryGapError(&historypb.HistoryGap{
 		Revision: int64(jump.Revision), StartUnixNanos: startUnixNanos, EndUnixNanos: jump.CommitUnixNanos,
 	}))
 }
@@ -172,7 +172,8 @@ func selectEarlierTime(knownUnixNanos, unixNanos int64) int64 {
 	return min(cmp.Or(knownUnixNanos, unixNanos), unixNanos)
 }
 
-func newHistoryGapError(gap *historypb.HistoryGap) error {
+// NewHistoryGapError refuses a time in gap.
+func NewHistoryGapError(gap *historypb.HistoryGap) error {
 	// Clients recognize a time before the window by the exact message of this error.
 	refusal := status.Convert(rpctypes.ErrGRPCCompacted)
 	if gap.StartUnixNanos != 0 {

@@ -206,9 +206,12 @@ func (a *app) runArchiver(ctx context.Context, config archive.Config, metricsAdd
 	config.StartBackup = func(ctx context.Context) (io.Reader, func()) { return a.startTransfer(ctx, a.client) }
 	config.Logger.Info("archiving", "to", config.Store, "keep", config.Retention)
 	err := archive.Run(ctx, config)
-	if foreign, isForeign := errors.AsType[*archive.ForeignClusterError](err); isForeign {
+	if foreign, isForeign := errors.AsType[*archive.ForeignClusterError](err); isForeign && foreign.ReusesRevisions {
+		return fmt.Errorf("%w, which was not restored from it and assigns the archived revisions again. "+
+			`Use another --to, or replace this cluster with "revctl snapshot restore --archive"`, err)
+	} else if isForeign {
 		return fmt.Errorf(
-			"%w. Use another --to or, if that cluster is gone and this one replaces it, add --replaces-cluster %x",
+			"%w. Use another --to or, if that cluster is gone and this one was restored from it, add --replaces-cluster %x",
 			err,
 			foreign.ArchivedID,
 		)

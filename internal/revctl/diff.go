@@ -64,6 +64,9 @@ func (a *app) newDiffCommand() *cobra.Command {
 		if to != "now" && err == nil {
 			record.ToRevision, err = a.resolveRevisionOrTime(ctx, "--to", to)
 		}
+		if err == nil && !selected.IsSingleKey() {
+			err = a.checkSelectedPeriod(ctx, selected, kube.Request{})
+		}
 		if err != nil {
 			return err
 		}

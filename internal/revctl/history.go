@@ -98,7 +98,7 @@ func (o *listOptions) describeFilter() string {
 func (o *listOptions) registerFlags(command *cobra.Command, defaultSince string) {
 	o.target.registerFlags(command, true)
 	o.target.registerFilterFlags(command)
-	command.Flags().StringVar(&o.since, "since", defaultSince, "list only the changes after `TIME`")
+	command.Flags().StringVar(&o.since, "since", defaultSince, "list only the changes from `TIME` on")
 	command.Flags().StringVar(&o.until, "until", "", "list only the changes up to `TIME`")
 	command.Flags().StringSliceVar(&o.managers, "manager", nil,
 		"list only the changes of the field manager `NAME`; \""+unknownManager+"\" selects those without one, such as deletions")

@@ -106,7 +106,7 @@ func (a *app) newUndeleteCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.request.CancelDeletion, "cancel-deletion", false,
 		"also keep the Kubernetes objects that are still terminating, by removing the marks of their deletion")
 	command.MarkFlagsMutuallyExclusive("cancel-deletion", "raw")
-	command.Flags().StringVar(&since, "since", "", "undo only the deletions after `TIME` (default: the whole history window)")
+	command.Flags().StringVar(&since, "since", "", "undo only the deletions from `TIME` on (default: the whole history window)")
 	a.runOnHistory(command, func() bool { return true }, func(ctx context.Context, arguments []string) (err error) {
 		if options.request.Revision, err = a.resolveSince(ctx, since); err != nil {
 			return err
@@ -147,6 +147,9 @@ func (a *app) runRestore(ctx context.Context, options restoreOptions, arguments 
 	options.request.Selection, options.request.Filter, options.request.CopyUndecodable = selected.Selection, selected.filter, options.isRaw
 	options.request.SkipConflicts, options.request.ThroughAPI = options.skipsConflicts, a.gateway != nil
 	options.request.Includes, err = a.resolveIncludes(ctx, selected, options.includes, options.target.namespace)
+	if err == nil {
+		err = a.checkSelectedPeriod(ctx, selected, options.request)
+	}
 	if err != nil {
 		return err
 	}

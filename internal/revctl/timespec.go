@@ -1,16 +1,20 @@
 package revctl
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"regexp"
+	"sort"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/units"
@@ -189,13 +193,18 @@ func parseTimeFlag(flagName, text string, now time.Time) (time.Time, error) {
 	return instant, nil
 }
 
-// resolveTime returns the revision that was current at the TIME in a flag, and echoes both.
-func (a *app) resolveTime(ctx context.Context, flagName, text string) (int64, error) {
+// parseClusterTime returns the TIME in a flag, by the cluster's clock.
+func (a *app) parseClusterTime(ctx context.Context, flagName, text string) (time.Time, error) {
 	now, err := a.getCurrentTime(ctx)
 	if err != nil {
-		return 0, err
+		return time.Time{}, err
 	}
-	instant, err := parseTimeFlag(flagName, text, now)
+	return parseTimeFlag(flagName, text, now)
+}
+
+// resolveTime returns the revision that was current at the TIME in a flag, and echoes both.
+func (a *app) resolveTime(ctx context.Context, flagName, text string) (int64, error) {
+	instant, err := a.parseClusterTime(ctx, flagName, text)
 	if err != nil {
 		return 0, err
 	}
@@ -208,30 +217,65 @@ func (a *app) resolveTime(ctx context.Context, flagName, text string) (int64, er
 	return revision, nil
 }
 
-// resolveSince returns the first revision after the TIME in --since, or zero if that is empty.
+// resolveSince returns the first revision from the TIME in --since on, or zero if that is empty.
 func (a *app) resolveSince(ctx context.Context, text string) (int64, error) {
 	if text == "" {
 		return 0, nil
 	}
-	revision, err := a.resolveTime(ctx, "--since", text)
-	gapErr, isGap := errors.AsType[*client.HistoryGapError](err)
-	if isGap {
-		a.printNote("--since %s starts after revision %d, because %s.", text, gapErr.Gap.GetRevision(), gapErr.Gap.DescribeBounds(formatTime))
-		return gapErr.Gap.GetRevision() + 1, nil
+	instant, err := a.parseClusterTime(ctx, "--since", text)
+	if err != nil {
+		return 0, err
 	}
-	// The window begins after the last gap, so it would omit the earlier periods.
-	if errors.Is(err, rpctypes.ErrCompacted) && a.archive != nil && len(a.archive.ListGaps()) > 0 {
+	revision, err := a.findRevisionBefore(ctx, instant)
+	gapErr, isGap := errors.AsType[*client.HistoryGapError](err)
+	switch {
+	case err == nil:
+		a.printNote("--since %s starts after revision %d.", formatTime(instant), revision)
+	case isGap:
+		revision = gapErr.Gap.GetRevision()
+		a.printNote("--since %s starts after revision %d, because %s.", text, revision, gapErr.Gap.DescribeBounds(formatTime))
+	case !errors.Is(err, rpctypes.ErrCompacted):
+		return 0, fmt.Errorf("--since %s: %w", formatTime(instant), err)
+	case a.archive != nil && len(a.archive.ListGaps()) > 0:
+		// The window begins after the last gap, so it would omit the earlier periods.
 		revision = a.archive.GetOldestRevision()
 		a.printNote("--since %s is before the archive, which starts at revision %d.", text, revision)
-		a.selectPeriod(revision)
-		return revision + 1, nil
-	}
-	if errors.Is(err, rpctypes.ErrCompacted) {
+	default:
 		window, err := a.getWindow(ctx)
 		a.printNote("--since %s is before the history window. %s", text, window)
 		return window.OldestRevision + 1, err
 	}
-	return revision + 1, err
+	a.selectPeriod(revision)
+	return revision + 1, nil
+}
+
+// findRevisionBefore returns the predecessor of the first revision whose commit time is instant or later, also in the
+// form of formatTime.
+func (a *app) findRevisionBefore(ctx context.Context, instant time.Time) (int64, error) {
+	history, earlier := a.getHistoryClient(), instant.Add(-time.Nanosecond)
+	if instant.Equal(instant.Truncate(time.Millisecond)) {
+		earlier = instant.Add(-time.Millisecond)
+	}
+	if revision, err := history.GetRevisionAt(ctx, earlier); err == nil {
+		return revision, nil
+	}
+	// instant can be the first time with a known state.
+	revision, err := history.GetRevisionAt(ctx, instant)
+	if err != nil {
+		return 0, err
+	}
+	firstRevision := revision + 1 - int64(sort.Search(int(revision), func(offset int) bool {
+		commitTime, commitErr := history.GetCommitTime(ctx, revision-int64(offset))
+		if !errors.Is(commitErr, rpctypes.ErrCompacted) && status.Code(commitErr) != codes.FailedPrecondition {
+			err = cmp.Or(err, commitErr)
+		}
+		return !commitTime.After(earlier)
+	}))
+	// An archive has only the state of a period's first revision.
+	if a.archive != nil && a.archive.IsPeriodStart(firstRevision) {
+		return firstRevision, err
+	}
+	return firstRevision - 1, err
 }
 
 // resolveRevision checks that the revision in a flag is retained.
@@ -283,8 +327,14 @@ func (f *revisionFlags) resolveRevision(ctx context.Context, a *app) (int64, err
 }
 
 // isBeforeWindow reports whether resolveErr, from resolveRevision, is for a state that has left window. The revisions
-// that a restored cluster has skipped are inside it.
+// that a restored cluster has skipped are inside it, and so can those before a cutover be.
 func (f *revisionFlags) isBeforeWindow(resolveErr error, window windowRecord) bool {
+	if !errors.Is(resolveErr, rpctypes.ErrCompacted) {
+		return false
+	}
+	if gapErr, isGap := errors.AsType[*client.HistoryGapError](resolveErr); isGap {
+		return gapErr.Gap.GetRevision() <= window.OldestRevision
+	}
 	revision, _ := strconv.ParseInt(strings.TrimSpace(f.revision), 10, 64) // It is zero with --at.
-	return errors.Is(resolveErr, rpctypes.ErrCompacted) && revision < window.OldestRevision
+	return revision < window.OldestRevision
 }

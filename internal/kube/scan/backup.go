@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -41,7 +43,7 @@ func (s *Store) selectStore(revision int64) *Store {
 func (s *Store) GetClient(revision int64) Client { return s.selectStore(revision).Client }
 
 // HasForeignBackup reports whether nothing shows that the backup, whose cluster id differs, is an earlier state of this
-// cluster: neither the Namespace kube-system, which cannot be deleted, nor the commit time of its last revision.
+// cluster: neither the Namespace kube-system, which cannot be deleted, nor the commit time of a revision.
 func (s *Store) HasForeignBackup(ctx context.Context) (bool, error) {
 	var identities [2][]byte
 	for index, store := range []*Store{s, s.Backup} {
@@ -59,15 +61,59 @@ func (s *Store) HasForeignBackup(ctx context.Context) (bool, error) {
 	if len(identities[0])+len(identities[1]) > 0 {
 		return !bytes.Equal(identities[0], identities[1]), nil
 	}
-	var commitTimes [2]time.Time
-	for index, store := range []*Store{s, s.Backup} {
-		var err error
-		commitTimes[index], err = store.Client.GetCommitTime(ctx, s.backupRevision)
-		if err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
+	// A restore withdraws the last revisions of a rescue, so the first ones that both have are compared too.
+	oldestRevision := int64(0)
+	for _, store := range []*Store{s, s.Backup} {
+		retention, err := store.Client.GetRetention(ctx)
+		if err != nil {
 			return false, err
 		}
+		oldestRevision = max(oldestRevision, retention.GetOldestRevision())
 	}
-	return commitTimes[0].IsZero() || !commitTimes[0].Equal(commitTimes[1]), nil
+	for _, revision := range []int64{s.backupRevision, oldestRevision, oldestRevision + 1} {
+		var commitTimes [2]time.Time
+		for index, store := range []*Store{s, s.Backup} {
+			var err error
+			commitTimes[index], err = store.Client.GetCommitTime(ctx, min(revision, s.backupRevision))
+			if err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
+				return false, err
+			}
+		}
+		if !commitTimes[0].IsZero() && !commitTimes[1].IsZero() {
+			return !commitTimes[0].Equal(commitTimes[1]), nil
+		}
+	}
+	return true, nil
+}
+
+// CheckBackupRevisions fails if a live key of selection has another value than the backup's version with the same
+// revision, as after a rollback. A plan identifies a version by its revision. The backup starts at oldestRevision.
+func (s *Store) CheckBackupRevisions(ctx context.Context, selection kube.Selection, oldestRevision int64) error {
+	var (
+		positions []Position
+		versions  []liveVersion
+	)
+	err := s.scanKeys(ctx, selection.Keys, listPageSize, func(keyValue *mvccpb.KeyValue) {
+		if key := string(keyValue.Key); keyValue.ModRevision <= s.backupRevision && selection.ContainsKey(key) {
+			positions = append(positions, Position{key, max(keyValue.ModRevision, oldestRevision)})
+			versions = append(versions, liveVersion{keyValue.ModRevision, xxh3.Hash(keyValue.Value)})
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return s.ReadPositions(ctx, positions, func(_ context.Context, index int, saved *mvccpb.KeyValue, err error) error {
+		if live := versions[index]; saved != nil && saved.ModRevision == live.modRevision && xxh3.Hash(saved.Value) != live.valueHash {
+			return fmt.Errorf("the cluster has assigned revision %d of key %q again, with another value, so it does not continue that history; "+
+				`"revctl get --at" and "revctl snapshot restore --at" read it`, live.modRevision, saved.Key)
+		}
+		return err
+	})
+}
+
+type liveVersion struct {
+	modRevision int64
+	valueHash   uint64
 }
 
 // ListChanges is ListVersions without values, and with a MinRevision. If that reaches back into the backup, the later

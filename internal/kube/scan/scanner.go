@@ -45,6 +45,8 @@ type scanner struct {
 	searchedSubjects map[ownerID]bool
 	// resources caches the custom resources that a list of CRDs defines.
 	resources map[definitionList][]*kube.Resource
+	// maxSelectedRevision bounds listSelectedChanges, unless it is zero.
+	maxSelectedRevision int64
 	// selected is the last list of changes that readSelection has made.
 	selected listing
 	// cascades holds the lists of changes that readCascades has made.
@@ -283,9 +285,10 @@ func (s *Store) ListChangedKeys(
 	if toRevision != 0 && toRevision < fromRevision {
 		fromRevision, toRevision = toRevision, fromRevision
 	}
-	positions, err := s.ListSources(
+	positions, err := s.listSourcesUntil(
 		ctx,
 		kube.Request{Selection: scope, Filter: filter, Revision: fromRevision},
+		toRevision,
 		func(key string) bool {
 			return kube.ExcludedResources[kube.ParseKey(s.Prefix, key).Path] != ""
 		},
@@ -323,7 +326,17 @@ func (s *Store) ListSources(
 	request kube.Request,
 	isOmitted func(key string) bool,
 ) ([]Position, error) {
+	return s.listSourcesUntil(ctx, request, 0, isOmitted)
+}
+
+// listSourcesUntil is ListSources for the changes up to maxRevision, where zero means now.
+func (s *Store) listSourcesUntil(
+	ctx context.Context, request kube.Request, maxRevision int64, isOmitted func(key string) bool,
+) ([]Position, error) {
 	scan := s.newScanner(ctx, request, nil)
+	if s.Backup == nil {
+		scan.maxSelectedRevision = maxRevision
+	}
 	revisions := map[string]int64{}
 	for _, change := range scan.listSelectedChanges(ctx, request.Selection, request.Revision, isOmitted) {
 		if change.isRemoval() {

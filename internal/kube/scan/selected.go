@@ -54,7 +54,7 @@ func (s *scanner) listSelectedChanges(
 	if s.request.LastReverted != 0 {
 		listed = s.listRevertedChanges(ctx, selection, minRevision)
 	} else {
-		listed = s.listChanges(ctx, selection, client.ListOptions{MinRevision: minRevision})
+		listed = s.listChanges(ctx, selection, client.ListOptions{MinRevision: minRevision, MaxRevision: s.maxSelectedRevision})
 		s.selected = listing{selection, minRevision, listed}
 	}
 	for _, change := range listed {
