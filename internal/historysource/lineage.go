@@ -90,11 +90,9 @@ func (s *Source) findDivergence(ctx context.Context, current *layout, period *ar
 func (s *Source) setPeriods(ctx context.Context, current *layout) error {
 	current.periods, current.branches = nil, nil
 	for _, period := range current.archived {
-		divergedRevision, found, err := kv.Revision(0), relationShared, error(nil)
-		if s.live != nil && period.OldestRevision <= period.LastRevision {
-			if divergedRevision, found, err = s.findDivergence(ctx, current, period); err != nil {
-				return err
-			}
+		divergedRevision, found, err := s.findDivergence(ctx, current, period)
+		if err != nil {
+			return err
 		}
 		switch found {
 		case relationShared:

@@ -105,7 +105,7 @@ type Period struct {
 	// Client has only this history, and need not be closed.
 	Client                       *client.Client
 	OldestRevision, LastRevision int64
-	StartTime                    time.Time
+	StartTime, EndTime           time.Time
 }
 
 // ListPeriodsBeforeGap returns the period with revision and the later ones that a gap follows, oldest first. It returns
@@ -121,7 +121,7 @@ func (s *Source) ListPeriodsBeforeGap(revision int64) (periods []Period) {
 			earlier := &Source{}
 			earlier.layout.Store(&layout{archived: []*archive.Period{period}, periods: []*archive.Period{period}})
 			periods = append(periods,
-				Period{earlier.newClient(), int64(period.OldestRevision), int64(period.LastRevision), period.StartTime})
+				Period{earlier.newClient(), int64(period.OldestRevision), int64(period.LastRevision), period.StartTime, period.EndTime})
 		}
 	}
 	return periods

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/historysource"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
 	"github.com/voskar-cloud/revstore/internal/kube/scan"
 )
 
@@ -18,6 +21,8 @@ type archiveSource struct {
 	comparesLiveState bool
 	// periods is the result of ListPeriodsBeforeGap whose first element is the store's backup, or nil.
 	periods []historysource.Period
+	// laterStore is then the store without that backup.
+	laterStore *scan.Store
 }
 
 // openArchiveSource sets a.archive and a.store. A command that does not need the live state reads the archive alone if
@@ -77,6 +82,7 @@ func (a *app) selectPeriod(revision int64) {
 	}
 	if a.archive.periods = a.archive.ListPeriodsBeforeGap(revision); len(a.archive.periods) > 0 {
 		a.store.Client = a.archive.EndListsAtGap().Client
+		a.archive.laterStore = new(*a.store)
 		a.store.SetBackup(a.archive.periods[0].Client, a.archive.periods[0].LastRevision)
 	}
 }
@@ -92,17 +98,48 @@ func (a *app) checkSelectedPeriod(ctx context.Context, selected *target, request
 		return fmt.Errorf("the archive has a gap between the revisions %d and %d, so the changes across it are unknown",
 			request.Revision, request.LastReverted)
 	}
-	for _, later := range slices.Backward(a.archive.periods[1:]) {
-		if !request.Undelete {
-			break
-		}
-		hasVersions, err := scan.NewStore(later.Client, a.store.Prefix).HasHistory(ctx, selected.Selection)
-		if err != nil {
+	if request.Undelete {
+		if err := a.checkLaterDeletions(ctx, request); err != nil {
 			return err
-		} else if hasVersions {
-			return fmt.Errorf("the archive has later versions of %s between two gaps, which this undelete would ignore; "+
-				`give --since %q for those, and "revctl restore --at" for earlier ones`, selected, formatTime(later.StartTime))
 		}
 	}
 	return a.store.CheckBackupRevisions(ctx, selected.Selection, period.OldestRevision)
+}
+
+// checkLaterDeletions refuses an undelete from before a gap while one from a later period has a key to recreate. It
+// would omit that key, or write an outdated version.
+func (a *app) checkLaterDeletions(ctx context.Context, request kube.Request) error {
+	request.Includes = nil
+	checkPlan := func(store *scan.Store, oldestRevision int64, startTime time.Time) error {
+		request.Revision = oldestRevision + 1
+		plan, err := apply.PlanRestore(ctx, store, request, time.Now)
+		if err != nil {
+			return fmt.Errorf("plan the undelete after the gap: %w", err)
+		}
+		for _, step := range plan.Steps {
+			if step.Source != nil && step.Live == nil && step.Action != kube.ActionSkip {
+				return fmt.Errorf("%q has a version after a gap, which an undelete from before the gap would ignore; "+
+					"run the command with --since %q first, or --exclude that", step.Key, formatTime(startTime))
+			}
+		}
+		return nil
+	}
+	retention, err := a.store.Client.GetRetention(ctx)
+	if err != nil {
+		return err
+	}
+	oldestRevision, startTime := retention.OldestRevision, client.ConvertUnixNanos(retention.OldestCommitUnixNanos)
+	if last := a.archive.periods[len(a.archive.periods)-1]; oldestRevision <= last.LastRevision {
+		// The cluster has skipped the end of that period. Its own history continues at the first time that none covers.
+		oldestRevision, startTime = last.LastRevision, last.EndTime.Add(3*time.Millisecond)
+	}
+	err = checkPlan(a.archive.laterStore, oldestRevision, startTime)
+	for _, period := range slices.Backward(a.archive.periods[1:]) {
+		if err == nil {
+			store := new(*a.archive.laterStore)
+			store.SetBackup(period.Client, period.LastRevision)
+			err = checkPlan(store, period.OldestRevision, period.StartTime)
+		}
+	}
+	return err
 }
