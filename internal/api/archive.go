@@ -3,9 +3,13 @@ package api
 import (
 	"context"
 
+	"google.golang.org/grpc"
+
 	"github.com/voskar-cloud/revstore/api/archivepb"
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
 // archiveServer implements archivepb.ArchiveServer. It holds no view while it waits for its client.
@@ -14,13 +18,24 @@ type archiveServer struct {
 	*service
 }
 
-func (s *archiveServer) GetPoint(
-	ctx context.Context,
-	request *archivepb.GetPointRequest,
-) (point *archivepb.Point, err error) {
-	if err := s.prepareRead(ctx, false); err != nil {
-		return nil, err
-	}
+// registerService registers the service, with handlers that can return a response together with its memory reservation.
+func (s *archiveServer) registerService(server grpc.ServiceRegistrar) {
+	description := archivepb.Archive_ServiceDesc
+	replaceHandler(&description, archivepb.Archive_GetPoint_FullMethodName, s.handleGetPoint)
+	replaceHandler(&description, archivepb.Archive_ReadChanges_FullMethodName, s.handleReadChanges)
+	server.RegisterService(&description, s)
+}
+
+func (s *archiveServer) handleGetPoint(ctx context.Context, request *archivepb.GetPointRequest) (any, error) {
+	return s.serveRead(ctx, func(budget *limit.Reservation) (any, error) {
+		if !budget.Reserve(2 * s.Backend.GetStore().EstimatePointBytes()) {
+			return nil, mvcc.ErrBudgetExceeded
+		}
+		return s.capturePoint(ctx, request)
+	})
+}
+
+func (s *archiveServer) capturePoint(ctx context.Context, request *archivepb.GetPointRequest) (point *archivepb.Point, err error) {
 	err = s.runWithTimeout(ctx, func(ctx context.Context) (err error) {
 		point, err = s.Backend.GetStore().CapturePoint(ctx)
 		return err
@@ -49,21 +64,22 @@ func (s *archiveServer) getCommitUnixNanos(revision int64) int64 {
 	return response.GetCommitUnixNanos()
 }
 
-func (s *archiveServer) ReadChanges(
-	ctx context.Context, request *archivepb.ReadChangesRequest,
-) (*archivepb.ReadChangesResponse, error) {
+func (s *archiveServer) handleReadChanges(ctx context.Context, request *archivepb.ReadChangesRequest) (any, error) {
 	// The client can have that revision from a member that is ahead of this one.
 	isApplied := kv.Revision(request.MaxRevision) <= s.Backend.GetStore().GetRevision()
 	if err := s.prepareRead(ctx, isApplied); err != nil {
 		return nil, err
 	}
-	// An archiver must keep up with the writes, and has only one page in progress.
-	step := s.Admission.StartExemptStep()
-	response, err := s.Backend.GetStore().ReadChanges(request)
-	step.FinishStep(len(response.GetPage()))
+	response, budget, err := readWithBudget(ctx, s.service, func(budget *limit.Reservation) (*archivepb.ReadChangesResponse, error) {
+		// An archiver must keep up with the writes, and has only one page in progress.
+		step := s.Admission.StartExemptStep()
+		response, err := s.Backend.GetStore().ReadChangesWithBudget(request, budget)
+		step.FinishStep(len(response.GetPage()))
+		return response, err
+	})
 	if err != nil {
 		return nil, err
 	}
 	response.ClusterId = s.Backend.GetStatus().ClusterID
-	return response, nil
+	return s.encodeIfReserved(response, budget)
 }

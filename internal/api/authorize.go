@@ -55,7 +55,7 @@ func (s *service) authorizeUnary(
 		return nil, err
 	}
 	response, err = s.superviseUnary(ctx, method, request, handler)
-	if store.GetAccess() != access && (policy.check == checkAfterRead || isReadRequest(request)) {
+	if store.GetAccess() != access && isRepeatable(method, request) {
 		if denial := s.confirmDenial(ctx, method, request, checkAccess); denial != nil {
 			encoded, _ := response.(mem.BufferSlice)
 			encoded.Free()

@@ -4,10 +4,13 @@ import (
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -33,7 +36,10 @@ func readWithBudget[Response any](
 ) (response Response, budget *limit.Reservation, err error) {
 	budget = s.newReservation(ctx)
 	err = budget.RunRead(func() (err error) {
-		response, err = read(budget)
+		result, err := read(budget)
+		if err == nil { // A call that waits for memory must hold no part of its response.
+			response = result
+		}
 		return err
 	})
 	return response, budget, err
@@ -50,6 +56,49 @@ func (s *service) serveRead(ctx context.Context, read func(*limit.Reservation) (
 		return nil, err
 	}
 	return s.encodeIfReserved(response, budget)
+}
+
+// chargeResponse returns handler with a reservation for a response that has none. A read that must wait for it discards
+// its response, and runs again.
+func (s *service) chargeResponse(method string, handler grpc.UnaryHandler) grpc.UnaryHandler {
+	if methodPolicies[method].reservesInHandler {
+		return handler
+	}
+	return func(ctx context.Context, request any) (any, error) {
+		response, err := handler(ctx, request)
+		if err != nil || measureResponse(response) <= mvcc.UnaccountedBytes {
+			return response, err
+		}
+		budget := s.newReservation(ctx)
+		if isRepeatable(method, request) {
+			err = budget.RunRead(func() (err error) {
+				if response == nil {
+					response, err = handler(ctx, request)
+				}
+				if err == nil && !budget.Reserve(measureResponse(response)) {
+					response, err = nil, mvcc.ErrBudgetExceeded
+				}
+				return err
+			})
+		} else {
+			err = budget.ReserveResult(measureResponse(response))
+		}
+		if err != nil {
+			return nil, err
+		}
+		return s.encodeIfReserved(response, budget)
+	}
+}
+
+// measureResponse returns the memory of response and its encoding, or zero if it is encoded and so has its reservation.
+func measureResponse(response any) int {
+	message, _ := response.(proto.Message)
+	return 2 * proto.Size(message)
+}
+
+// isRepeatable reports whether a call has no effect.
+func isRepeatable(method string, request any) bool {
+	return methodPolicies[method].check == checkAfterRead || isReadRequest(request)
 }
 
 // encodeIfReserved returns response, or its encoding if that has to carry the memory of budget.

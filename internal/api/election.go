@@ -2,15 +2,18 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/sha256"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/api/gateway"
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/api/lockpb"
 )
 
@@ -76,32 +79,50 @@ func (s *electionServer) Resign(ctx context.Context, request *lockpb.ResignReque
 	return &lockpb.ResignResponse{Header: response.GetHeader()}, convertLockError(err)
 }
 
-func (s *electionServer) Leader(ctx context.Context, request *lockpb.LeaderRequest) (*lockpb.LeaderResponse, error) {
-	leader, err := s.readLeader(gateway.NewLoopbackContext(ctx), request.Name)
-	if err == nil && leader.Kv == nil {
-		return nil, errNobodyElected
-	}
-	return leader, convertLockError(err)
+// registerService registers the service, with a handler of Leader that can return its response with a memory reservation.
+func (s *electionServer) registerService(server grpc.ServiceRegistrar) {
+	description := lockpb.Election_ServiceDesc
+	replaceHandler(&description, lockpb.Election_Leader_FullMethodName, s.handleLeader)
+	server.RegisterService(&description, s)
 }
 
-// readLeader returns a response without Kv if there is no candidate.
-func (s *electionServer) readLeader(ctx context.Context, name []byte) (*lockpb.LeaderResponse, error) {
-	response, err := s.keys.Range(ctx, newContenderRange(name, pb.RangeRequest_ASCEND))
-	leader := &lockpb.LeaderResponse{Header: response.GetHeader()}
-	if len(response.GetKvs()) > 0 {
-		leader.Kv = response.Kvs[0]
+func (s *electionServer) handleLeader(ctx context.Context, request *lockpb.LeaderRequest) (any, error) {
+	budget := s.server.newReservation(ctx)
+	defer budget.ReleaseMemory()
+	leader, err := s.readLeader(gateway.NewLoopbackContext(ctx), request.Name, budget)
+	switch {
+	case err != nil:
+		return nil, convertLockError(err)
+	case leader.Kv == nil:
+		return nil, errNobodyElected
 	}
-	return leader, err
+	return s.server.encodeIfReserved(leader, budget)
 }
+
+// readLeader returns a response without Kv if there is no candidate. It leaves the memory of that response in budget.
+func (s *electionServer) readLeader(ctx context.Context, name []byte, budget *limit.Reservation) (*lockpb.LeaderResponse, error) {
+	leader := &lockpb.LeaderResponse{}
+	return leader, s.server.callWithMemory(ctx, budget, func(ctx context.Context) error {
+		response, err := s.keys.Range(ctx, newContenderRange(name, pb.RangeRequest_ASCEND))
+		if leader.Header = response.GetHeader(); len(response.GetKvs()) > 0 {
+			leader.Kv = response.Kvs[0]
+		}
+		return err
+	})
+}
+
+// keyDigest stands for a key, which can be as large as a value, while an observer waits. The zero value stands for none.
+type keyDigest [sha256.Size]byte
 
 func (s *electionServer) Observe(request *lockpb.LeaderRequest, stream lockpb.Election_ObserveServer) (err error) {
 	ctx := gateway.NewLoopbackContext(stream.Context())
-	var sent *mvccpb.KeyValue
-	sendIfNew := func(leader *lockpb.LeaderResponse) error {
-		if leader.Kv == nil || proto.Equal(leader.Kv, sent) {
+	var sentKey keyDigest
+	var sentRevision int64
+	sendIfNew := func(leader *lockpb.LeaderResponse, key keyDigest) error {
+		if key == sentKey && leader.Kv.ModRevision == sentRevision {
 			return nil
 		}
-		sent = leader.Kv
+		sentKey, sentRevision = key, leader.Kv.ModRevision
 		return stream.Send(leader)
 	}
 	for err == nil {
@@ -112,30 +133,32 @@ func (s *electionServer) Observe(request *lockpb.LeaderRequest, stream lockpb.El
 
 // observeLeader passes the values of the current leader, or else of the next one, to send until its key is deleted.
 func (s *electionServer) observeLeader(
-	ctx context.Context, name []byte, send func(*lockpb.LeaderResponse) error,
+	ctx context.Context, name []byte, send func(*lockpb.LeaderResponse, keyDigest) error,
 ) error {
-	leader, err := s.readLeader(ctx, name)
-	if err == nil {
-		err = send(leader)
+	budget := s.server.newReservation(ctx)
+	leader, err := s.readLeader(ctx, name, budget)
+	var leaderKey keyDigest
+	if err == nil && leader.Kv != nil {
+		leaderKey = sha256.Sum256(leader.Kv.Key)
+		err = sendWithMemory(ctx, budget, func() error { return send(leader, leaderKey) })
 	}
-	if err != nil {
+	if budget.ReleaseMemory(); err != nil {
 		return err
 	}
-	leaderKey, contenders := leader.Kv.GetKey(), newContenderRange(name, pb.RangeRequest_NONE)
+	contenders := newContenderRange(name, pb.RangeRequest_NONE)
 	request := &pb.WatchCreateRequest{
 		Key: contenders.Key, RangeEnd: contenders.RangeEnd, StartRevision: leader.Header.Revision + 1,
 	}
 	return s.watchEvents(ctx, request, func(header *pb.ResponseHeader, event *mvccpb.Event) error {
-		if leaderKey == nil {
-			leaderKey = event.Kv.Key
-		}
+		key := keyDigest(sha256.Sum256(event.Kv.Key))
+		leaderKey = cmp.Or(leaderKey, key)
 		switch {
-		case !bytes.Equal(event.Kv.Key, leaderKey):
+		case key != leaderKey:
 			return nil
 		case event.Type == mvccpb.Event_DELETE:
 			return errStopWatch
 		}
 		header.Revision = event.Kv.ModRevision
-		return send(&lockpb.LeaderResponse{Header: header, Kv: event.Kv})
+		return send(&lockpb.LeaderResponse{Header: header, Kv: event.Kv}, key)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 
+	"github.com/voskar-cloud/revstore/api/archivepb"
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/deadline"
@@ -49,7 +50,7 @@ func (s *service) forwardUnary(
 	ctx context.Context, forwarder CallForwarder, method string, request any,
 ) (mem.BufferSlice, error) {
 	budget := s.newReservation(ctx)
-	maxBytes, isRead := s.limiter.GetMaxResponseBytes()/budget.GetCopyCount(), isReadRequest(request)
+	maxBytes, isRead := s.limiter.GetMaxResponseBytes()/budget.GetCopyCount(), isRepeatable(method, request)
 	reservedBytes := max(mvcc.UnaccountedBytes, min(estimateResponseBytes(request), maxBytes/minForwardedCallCount))
 	defer budget.ReleaseMemory()
 	for {
@@ -143,7 +144,7 @@ func estimateResponseBytes(request any) (sizeBytes int) {
 			sizeBytes += estimateResponseBytes(op.GetRequestRange()) + estimateResponseBytes(op.GetRequestDeleteRange()) + estimateResponseBytes(op.GetRequestTxn())
 		}
 		return sizeBytes
-	case *historypb.ListVersionsRequest, *historypb.RestoreRequest:
+	case *historypb.ListVersionsRequest, *historypb.RestoreRequest, *archivepb.ReadChangesRequest:
 	default:
 		return 0
 	}

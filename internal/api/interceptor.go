@@ -66,7 +66,7 @@ func (i *interceptor) interceptUnary(
 	ctx = i.startDeadline(ctx, info.FullMethod, start)
 	err = i.admitCall(ctx, info.FullMethod)
 	if err == nil {
-		response, err = i.authorizeUnary(ctx, info.FullMethod, request, handler)
+		response, err = i.authorizeUnary(ctx, info.FullMethod, request, i.chargeResponse(info.FullMethod, handler))
 	}
 	if i.isForwardable(ctx, info.FullMethod, err) {
 		response, err = i.forwardRefusedUnary(deadline.StartCall(ctx, start), info.FullMethod, request, err)

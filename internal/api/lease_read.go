@@ -1,12 +1,10 @@
 package api
 
 import (
-	"cmp"
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -16,6 +14,9 @@ import (
 
 // leaseEntryOverheadBytes approximates the memory of a listed key or lease, apart from its encoding.
 const leaseEntryOverheadBytes = 64
+
+// encodedLeaseBytes is the usual size of a pb.LeaseStatus in its list.
+const encodedLeaseBytes = 12
 
 // registerService registers the service, with handlers that can return a response together with its memory reservation.
 func (s *leaseServer) registerService(server grpc.ServiceRegistrar) {
@@ -31,12 +32,12 @@ func (s *leaseServer) handleTimeToLive(ctx context.Context, request *pb.LeaseTim
 		if !request.Keys {
 			return store.GetLease(request), nil
 		}
-		var lease *pb.LeaseTimeToLiveResponse
-		_, err := buildLeaseResponse(budget, store.CountLeaseKeys(kv.LeaseID(request.ID)), func() proto.Message {
-			lease = store.GetLease(request)
-			return lease
-		})
-		return lease, cmp.Or(err, s.checkKeys(ctx, lease)) // Keys can have been attached since the first check.
+		keyCount, keyBytes := store.MeasureLeaseKeys(kv.LeaseID(request.ID))
+		if err := reserveLeaseEntries(budget, keyCount, keyBytes); err != nil {
+			return nil, err
+		}
+		lease := store.GetLease(request)
+		return lease, s.checkKeys(ctx, lease) // Keys can have been attached since the first check.
 	})
 }
 
@@ -46,25 +47,23 @@ func (s *leaseServer) handleLeases(ctx context.Context, request *pb.LeaseLeasesR
 			return nil, err
 		}
 		store := s.Backend.GetStore()
-		return buildLeaseResponse(budget, store.CountLeases(), func() proto.Message {
-			response := &pb.LeaseLeasesResponse{Header: s.newHeader()}
-			for _, id := range store.ListLeases() {
-				response.Leases = append(response.Leases, &pb.LeaseStatus{ID: int64(id)})
-			}
-			return response
-		})
+		leaseCount := store.CountLeases()
+		if err := reserveLeaseEntries(budget, leaseCount, leaseCount*encodedLeaseBytes); err != nil {
+			return nil, err
+		}
+		response := &pb.LeaseLeasesResponse{Header: s.newHeader()}
+		for _, id := range store.ListLeases() {
+			response.Leases = append(response.Leases, &pb.LeaseStatus{ID: int64(id)})
+		}
+		return response, nil
 	})
 }
 
-// buildLeaseResponse charges budget for build, which sorts and returns entryCount keys or leases.
-func buildLeaseResponse(budget *limit.Reservation, entryCount int, build func() proto.Message) (any, error) {
+// reserveLeaseEntries charges budget for sorting and returning entryCount keys or leases of sizeBytes together.
+func reserveLeaseEntries(budget *limit.Reservation, entryCount, sizeBytes int) error {
 	err := budget.AddWork(entryCount * storage.VersionWork)
-	if err != nil {
-		return nil, err
+	if err == nil && !budget.Reserve(entryCount*leaseEntryOverheadBytes+2*sizeBytes) { // Decoded and encoded.
+		return mvcc.ErrBudgetExceeded
 	}
-	response := build()
-	if !budget.Reserve(entryCount*leaseEntryOverheadBytes + 2*proto.Size(response)) { // Decoded and encoded.
-		return nil, mvcc.ErrBudgetExceeded
-	}
-	return response, nil
+	return err
 }

@@ -10,11 +10,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/api/gateway"
+	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/api/lockpb"
 )
 
@@ -31,14 +31,15 @@ var errSessionExpired = grpcstatus.Error(codes.Unknown, "mutex: session is expir
 // Each contender has the key NAME/LEASE, and the one with the lowest creation revision holds the lock.
 type lockServer struct {
 	lockpb.UnimplementedLockServer
-	keys    pb.KVClient
-	leases  pb.LeaseClient
-	watches pb.WatchClient
+	keys     pb.KVClient
+	leases   pb.LeaseClient
+	loopback gateway.Loopback
+	server   *service
 }
 
-func newLockServer(connection *grpc.ClientConn) *lockServer {
+func newLockServer(server *service, loopback gateway.Loopback) *lockServer {
 	return &lockServer{
-		keys: pb.NewKVClient(connection), leases: pb.NewLeaseClient(connection), watches: pb.NewWatchClient(connection),
+		keys: pb.NewKVClient(loopback.Connection), leases: pb.NewLeaseClient(loopback.Connection), loopback: loopback, server: server,
 	}
 }
 
@@ -154,22 +155,26 @@ var errStopWatch = errors.New("the caller needs no further events")
 func (s *lockServer) watchEvents(
 	ctx context.Context, request *pb.WatchCreateRequest, visit func(*pb.ResponseHeader, *mvccpb.Event) error,
 ) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, err := s.watches.Watch(ctx)
-	if err == nil {
-		// Recv reports the cause of a failure.
-		_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
-	}
-	for response := (*pb.WatchResponse)(nil); err == nil && !response.GetCanceled(); {
-		response, err = stream.Recv()
-		for _, event := range response.GetEvents() {
-			if err := visit(response.Header, event); errors.Is(err, errStopWatch) {
-				return nil
-			} else if err != nil {
-				return err
+	budget := s.server.limiter.NewReservation(ctx, nil)
+	var visitErr error
+	reserve := func(sizeBytes int) error { return budget.ReserveBytes(limit.GatewayCopyCount * sizeBytes) }
+	err := s.loopback.Watch(ctx, request, reserve, func(response *pb.WatchResponse) error {
+		visitErr = sendWithMemory(ctx, budget, func() (err error) {
+			for index := 0; index < len(response.Events) && err == nil; index++ {
+				err = visit(response.Header, response.Events[index])
 			}
+			return err
+		})
+		if response.Canceled {
+			return errStopWatch
 		}
+		return visitErr
+	})
+	budget.ReleaseMemory()
+	if errors.Is(visitErr, errStopWatch) {
+		return nil
+	} else if visitErr != nil {
+		return visitErr
 	}
 	if errors.Is(err, rpctypes.ErrGRPCStopped) || errors.Is(err, rpctypes.ErrGRPCNoLeader) {
 		return err

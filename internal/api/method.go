@@ -87,6 +87,9 @@ type methodPolicy struct {
 	isAudited, isWrite, isWatch bool
 	// mayBlock exempts a call that waits for other clients from the log of slow calls, and from package deadline.
 	mayBlock bool
+	// reservesInHandler exempts a unary method from chargeResponse. A handler that reads much before it has its response
+	// needs it, together with serveRead.
+	reservesInHandler bool
 }
 
 // compositePolicy is for a method that consists of calls to its own server, each of which passes the pipeline.
@@ -101,18 +104,22 @@ var accessChangePolicy = methodPolicy{access: RootAccess, check: checkAtApply, i
 var methodPolicies = map[string]methodPolicy{
 	pb.KV_Range_FullMethodName: {
 		access: KeyAccess, check: checkAfterRead, onMigration: sendToEtcd, onProxy: handleIfPossible,
+		reservesInHandler: true,
 	},
 	pb.KV_RangeStream_FullMethodName: {
 		access: KeyAccess, check: checkAfterRead, onMigration: sendToEtcd, onProxy: handleLocally, lifetime: endsByItself,
 	},
 	pb.KV_Put_FullMethodName: {
 		access: KeyAccess, check: checkAtApply, isWrite: true, onMigration: sendToEtcd, onProxy: handleIfPossible,
+		reservesInHandler: true,
 	},
 	pb.KV_DeleteRange_FullMethodName: {
 		access: KeyAccess, check: checkAtApply, isWrite: true, onMigration: sendToEtcd, onProxy: handleIfPossible,
+		reservesInHandler: true,
 	},
 	pb.KV_Txn_FullMethodName: {
 		access: KeyAccess, check: checkAtApply, isWrite: true, onMigration: sendToEtcd, onProxy: handleIfPossible,
+		reservesInHandler: true,
 	},
 	pb.KV_Compact_FullMethodName: {
 		access: RootAccess, check: checkAtApply, isWrite: true, onMigration: sendToEtcd,
@@ -122,10 +129,16 @@ var methodPolicies = map[string]methodPolicy{
 		access: DeferredAccess, check: checkAfterRead, onMigration: sendToEtcd, onProxy: handleLocally, isWatch: true,
 	},
 
-	pb.Lease_LeaseGrant_FullMethodName:      {access: UserAccess, check: checkAtApply, onMigration: sendToEtcd},
-	pb.Lease_LeaseRevoke_FullMethodName:     {access: KeyAccess, check: checkAtApply, onMigration: sendToEtcd},
-	pb.Lease_LeaseTimeToLive_FullMethodName: {access: KeyAccess, check: checkAfterRead, onMigration: sendToEtcd},
-	pb.Lease_LeaseLeases_FullMethodName:     {access: KeyAccess, check: checkAfterRead, onMigration: sendToEtcd},
+	pb.Lease_LeaseGrant_FullMethodName:  {access: UserAccess, check: checkAtApply, onMigration: sendToEtcd},
+	pb.Lease_LeaseRevoke_FullMethodName: {access: KeyAccess, check: checkAtApply, onMigration: sendToEtcd},
+	pb.Lease_LeaseTimeToLive_FullMethodName: {
+		access: KeyAccess, check: checkAfterRead, onMigration: sendToEtcd,
+		reservesInHandler: true,
+	},
+	pb.Lease_LeaseLeases_FullMethodName: {
+		access: KeyAccess, check: checkAfterRead, onMigration: sendToEtcd,
+		reservesInHandler: true,
+	},
 	pb.Lease_LeaseKeepAlive_FullMethodName: {
 		access: DeferredAccess, check: checkAtApply, onMigration: sendToEtcd, onProxy: handleLocally,
 	},
@@ -177,12 +190,14 @@ var methodPolicies = map[string]methodPolicy{
 
 	historypb.History_ListVersions_FullMethodName: {
 		access: KeyAccess, check: checkAfterRead, onMigration: refuseCall,
+		reservesInHandler: true,
 	},
 	historypb.History_ResolveTime_FullMethodName: {
 		access: UserAccess, check: checkAfterRead, onMigration: refuseCall,
 	},
 	historypb.History_Restore_FullMethodName: {
 		access: KeyAccess, check: checkAtApply, isAudited: true, onMigration: refuseCall,
+		reservesInHandler: true,
 	},
 	historypb.History_RestoreStream_FullMethodName: {
 		access: KeyAccess, check: checkAtApply, isAudited: true, onMigration: refuseCall, lifetime: endsByItself,
@@ -205,6 +220,7 @@ var methodPolicies = map[string]methodPolicy{
 	},
 	deltapb.Delta_ReadEvents_FullMethodName: {
 		access: KeyAccess, check: checkAfterRead, onMigration: refuseCall, onProxy: handleLocally, onLag: refuseOnLag,
+		reservesInHandler: true,
 	},
 	deltapb.Delta_ExecuteTxns_FullMethodName: {
 		access: DeferredAccess, check: checkAtApply, onMigration: refuseCall, onProxy: handleLocally, onLag: refuseOnLag,
@@ -218,9 +234,11 @@ var methodPolicies = map[string]methodPolicy{
 
 	archivepb.Archive_GetPoint_FullMethodName: {
 		access: RootAccess, check: checkAfterRead, onMigration: refuseCall, mayBlock: true,
+		reservesInHandler: true,
 	},
 	archivepb.Archive_ReadChanges_FullMethodName: {
 		access: RootAccess, check: checkAfterRead, onMigration: refuseCall, mayBlock: true,
+		reservesInHandler: true,
 	},
 
 	versionpb.ClusterVersion_GetState_FullMethodName: {access: UserAccess, check: checkAfterRead},

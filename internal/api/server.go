@@ -14,7 +14,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
-	"github.com/voskar-cloud/revstore/api/archivepb"
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/api/versionpb"
@@ -186,12 +185,12 @@ func NewServer(config Config) *Server {
 	pb.RegisterMaintenanceServer(server, &maintenanceServer{service: base, backups: make(chan struct{}, maxBackupCount)})
 	newHistoryServer(base, watches).registerService(server)
 	migrationpb.RegisterMigrationServer(server, &migrationServer{service: base})
-	archivepb.RegisterArchiveServer(server, &archiveServer{service: base})
+	(&archiveServer{service: base}).registerService(server)
 	versionpb.RegisterClusterVersionServer(server, &clusterVersionServer{service: base})
 	loopback := gateway.NewLoopback(base.limiter.GetMaxResponseBytes())
-	locks := newLockServer(loopback.Connection)
+	locks := newLockServer(base, loopback)
 	lockpb.RegisterLockServer(server, locks)
-	lockpb.RegisterElectionServer(server, &electionServer{lockServer: locks})
+	(&electionServer{lockServer: locks}).registerService(server)
 	grpc_health_v1.RegisterHealthServer(server, &healthServer{service: base})
 	interceptor.calls = limit.NewCallLimiter(config.buildLimitConfig(), server.EstimateUnreadCalls)
 	requirePolicies(server.ListMethods())
@@ -207,7 +206,7 @@ func NewServer(config Config) *Server {
 	go server.Serve(loopback.GetListener()) //nolint:errcheck // It returns only after Shutdown.
 	return &Server{
 		GRPC: server, HTTP: base.newHTTPHandler(), Gateway: gatewayHandler, GetStatus: config.Backend.GetStatus,
-		closeConnections: func() error { return errors.Join(closeGateway(), loopback.Connection.Close()) },
+		closeConnections: func() error { return errors.Join(closeGateway(), loopback.Close()) },
 		dispatcher:       dispatcher, endStreams: sync.OnceFunc(func() { close(stopping) }),
 	}
 }

@@ -14,6 +14,8 @@ import (
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	kubejson "k8s.io/apimachinery/pkg/util/json"
 	"k8s.io/client-go/kubernetes/scheme"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
 )
 
 var (
@@ -54,9 +56,19 @@ func Decode(key string, value []byte) (*Object, error) {
 		return nil, fmt.Errorf("%w: CBOR storage is not supported", ErrUndecodable)
 	case bytes.HasPrefix(value, []byte("{")):
 		return decodeJSON(key, value)
+	case isStoredAsYAML(key, value):
+		return nil, fmt.Errorf("%w: YAML storage is not supported", ErrUndecodable)
 	default:
 		return nil, ErrNotObject
 	}
+}
+
+// isStoredAsYAML is false for an application's own manifest, unless its key has the form of an API server's.
+func isStoredAsYAML(key string, value []byte) bool {
+	hasField := func(name string) bool {
+		return bytes.HasPrefix(value, []byte(name+": ")) || bytes.Contains(value, []byte("\n"+name+": "))
+	}
+	return (strings.HasPrefix(key, kv.KubernetesPrefix) || kv.IsSecretKey([]byte(key))) && hasField("apiVersion") && hasField("kind")
 }
 
 func decodeProtobuf(value []byte) (*Object, error) {

@@ -15,6 +15,8 @@ import (
 
 const widgetJSON = `{"apiVersion":"example.com/v1","kind":"Widget","metadata":{"name":"web"}}`
 
+const secretYAML = "apiVersion: v1\ndata:\n  key: dmFsdWU=\nkind: Secret\nmetadata:\n  name: token\n"
+
 func TestDecodeClassifiesValues(t *testing.T) {
 	deployment := kubetest.Encode(newDeployment("web:1", 1))
 	for name, test := range map[string]struct {
@@ -25,6 +27,8 @@ func TestDecodeClassifiesValues(t *testing.T) {
 		"custom resource":    {"/registry/example.com/widgets/web", widgetJSON, nil},
 		"stored manifest":    {"/config/manifest", widgetJSON, kube.ErrNotObject},
 		"other JSON":         {deploymentKey, `{"kind": 1}`, kube.ErrNotObject},
+		"YAML":               {"/other/secrets/shop/token", secretYAML, kube.ErrUndecodable},
+		"YAML manifest":      {"/config/token", secretYAML, kube.ErrNotObject},
 		"empty":              {deploymentKey, "", kube.ErrNotObject},
 		"encrypted":          {deploymentKey, "k8s:enc:kms:v2:name:\x01", kube.ErrEncrypted},
 		"truncated protobuf": {deploymentKey, deployment[:40], kube.ErrUndecodable},

@@ -9,6 +9,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/auth/accesspb"
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
+	"github.com/voskar-cloud/revstore/internal/kv"
 )
 
 // ErrUsersUnavailable refuses users and roles while a member of the previous release could still join.
@@ -30,6 +31,11 @@ func (f Follower) SetAccess(access *auth.State) { f.Store.access.Store(access) }
 
 // GetLeaseKeys returns the lease table, which is empty in the store of a Follower.
 func (s *Store) GetLeaseKeys() auth.Leases { return &s.leases }
+
+// MeasureLeaseKeys is that method of the lease table.
+func (s *Store) MeasureLeaseKeys(id kv.LeaseID) (keyCount, keyBytes int) {
+	return s.leases.MeasureLeaseKeys(id)
+}
 
 // EncodeAccessChange returns a command whose response is a *pb.ResponseHeader. It requires cluster version 5.
 func EncodeAccessChange(change *accesspb.Change) []byte {

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"sync"
 
@@ -46,6 +47,12 @@ func (s *Store) CapturePoint(ctx context.Context) (*archivepb.Point, error) {
 	}
 }
 
+// EstimatePointBytes returns about the size of the next result of CapturePoint.
+func (s *Store) EstimatePointBytes() int {
+	const encodedLeaseBytes = 32
+	return s.CountLeases()*encodedLeaseBytes + proto.Size(s.GetAccess().GetMessage())
+}
+
 // answerPointRequest runs at the end of Apply.
 func (s *Store) answerPointRequest() {
 	if s.pointRequest.Load() == nil || s.clusterUnixNanos.Load() == 0 {
@@ -64,6 +71,11 @@ func (s *Store) answerPointRequest() {
 // ReadChanges implements that method of the Archive service, apart from the cluster id. It rebuilds no value that is
 // stored as a delta.
 func (s *Store) ReadChanges(request *archivepb.ReadChangesRequest) (*archivepb.ReadChangesResponse, error) {
+	return s.ReadChangesWithBudget(request, NewUnsharedBudget())
+}
+
+// ReadChangesWithBudget is ReadChanges that reserves the page and its encoding as they grow.
+func (s *Store) ReadChangesWithBudget(request *archivepb.ReadChangesRequest, budget Budget) (*archivepb.ReadChangesResponse, error) {
 	view := s.acquireView()
 	defer view.Release()
 	query := storage.EventQuery{
@@ -79,7 +91,12 @@ func (s *Store) ReadChanges(request *archivepb.ReadChangesRequest) (*archivepb.R
 	case query.MinRevision > query.MaxRevision:
 		return response, nil
 	}
+	// An event is read before its size is known, so the page needs a slot. More work would make it yield to the writes.
+	if err := budget.AddWork(storage.VersionWork); err != nil {
+		return nil, err
+	}
 	var writer changepage.Writer
+	var budgetErr error
 	err := view.ScanEvents(query, func(header *kv.RevisionHeader, event *kv.Event) bool {
 		current := &event.Current
 		archived := changepage.Event{
@@ -89,7 +106,14 @@ func (s *Store) ReadChanges(request *archivepb.ReadChangesRequest) (*archivepb.R
 		if len(event.Delta) > 0 {
 			archived.Payload, archived.IsDelta = event.Delta, true
 		}
-		if writer.AppendEvent(&archived); len(writer.Page) >= changePageBytes {
+		previousBytes := len(writer.Page)
+		writer.AppendEvent(&archived)
+		// The limit on the second copy lets a page with the largest value fit every budget.
+		if addedBytes := len(writer.Page) - previousBytes; !budget.Reserve(addedBytes + min(addedBytes, changePageBytes)) {
+			budgetErr = ErrBudgetExceeded
+			return false
+		}
+		if len(writer.Page) >= changePageBytes {
 			response.Next = &archivepb.ReadChangesRequest{
 				MinRevision: int64(header.Revision),
 				MaxRevision: request.MaxRevision,
@@ -99,7 +123,7 @@ func (s *Store) ReadChanges(request *archivepb.ReadChangesRequest) (*archivepb.R
 		return response.Next == nil
 	})
 	response.Page = writer.Page
-	return response, err
+	return response, cmp.Or(err, budgetErr)
 }
 
 // CopyAccess returns encodedState with the users and roles of laterState, if that has ever had any. Both are results of

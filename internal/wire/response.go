@@ -1,12 +1,12 @@
 package wire
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 )
@@ -103,30 +103,57 @@ func (r *WatchResponse) Split(limitBytes int) []WatchResponse {
 	if r.Events.Len() < limitBytes {
 		return []WatchResponse{*r}
 	}
-	events := r.Events.Materialize()
-	r.Events.Free()
+	defer r.Events.Free()
 	var fragments []WatchResponse
-	for len(events) > 0 {
-		length := getPrefixLength(events, limitBytes)
-		fragment := *r
-		fragment.Events = mem.BufferSlice{mem.SliceBuffer(events[:length])}
-		fragment.Fragment = length < len(events)
+	for events := (bufferCursor{buffers: r.Events}); !events.isAtEnd(); {
+		fragment, sizeBytes := *r, 0
+		for next := events; !next.isAtEnd(); {
+			fieldBytes := next.measureField()
+			if sizeBytes > 0 && sizeBytes+fieldBytes >= limitBytes {
+				break
+			}
+			sizeBytes += fieldBytes
+			next.advance(fieldBytes, func(mem.Buffer, int, int) {})
+		}
+		// Other watchers share the buffers, and nothing would account for a copy.
+		fragment.Events = nil
+		events.advance(sizeBytes, func(buffer mem.Buffer, start, end int) {
+			fragment.Events = append(fragment.Events, buffer.Slice(start, end))
+		})
+		fragment.Fragment = !events.isAtEnd()
 		fragments = append(fragments, fragment)
-		events = events[length:]
 	}
 	return fragments
 }
 
-// getPrefixLength returns the length of the longest sequence of whole fields below limitBytes, and at least that of
-// the first field.
-func getPrefixLength(fields []byte, limitBytes int) int {
-	length := 0
-	for length < len(fields) {
-		_, _, fieldBytes := protowire.ConsumeField(fields[length:])
-		if length > 0 && length+fieldBytes >= limitBytes {
-			break
-		}
-		length += fieldBytes
+// bufferCursor is a position in a sequence of length-delimited fields.
+type bufferCursor struct {
+	buffers mem.BufferSlice
+	offset  int // It is within the first of buffers.
+}
+
+func (c *bufferCursor) isAtEnd() bool {
+	for len(c.buffers) > 0 && c.offset == c.buffers[0].Len() {
+		c.buffers, c.offset = c.buffers[1:], 0
 	}
-	return length
+	return len(c.buffers) == 0
+}
+
+// advance passes the next sizeBytes, or the rest, to visit.
+func (c *bufferCursor) advance(sizeBytes int, visit func(buffer mem.Buffer, start, end int)) {
+	for sizeBytes > 0 && !c.isAtEnd() {
+		end := min(c.offset+sizeBytes, c.buffers[0].Len())
+		visit(c.buffers[0], c.offset, end)
+		sizeBytes, c.offset = sizeBytes-(end-c.offset), end
+	}
+}
+
+// measureField returns the size of the next field, whose tag has one byte.
+func (c *bufferCursor) measureField() int {
+	prefix, next := make([]byte, 0, 1+binary.MaxVarintLen64), *c
+	next.advance(cap(prefix), func(buffer mem.Buffer, start, end int) {
+		prefix = append(prefix, buffer.ReadOnlyData()[start:end]...)
+	})
+	payloadBytes, lengthBytes := binary.Uvarint(prefix[1:])
+	return 1 + lengthBytes + int(payloadBytes)
 }

@@ -3,6 +3,7 @@ package wire_test
 import (
 	"bytes"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -123,6 +124,15 @@ func TestSplitKeepsEventsAndRespectsLimit(t *testing.T) {
 		}
 		require.Equal(t, copied, joined)
 	})
+}
+
+func TestSplitCopiesNoEvent(t *testing.T) {
+	version := kv.KeyValue{Key: []byte("key"), Value: make([]byte, 1000), ModRevision: 2, Version: 1}
+	event := wire.AppendEvent(nil, &kv.Event{Current: version}, false)
+	events := slices.Concat(event, event)
+	fragments := (&wire.WatchResponse{Events: mem.BufferSlice{mem.SliceBuffer(events)}}).Split(len(event))
+	require.Len(t, fragments, 2)
+	require.Same(t, &events[len(event)], &fragments[1].Events[0].ReadOnlyData()[0])
 }
 
 var blockFormats = []wire.BlockFormat{wire.ZstdBlocks, wire.LZ4Blocks}

@@ -66,19 +66,18 @@ func (c *Config) trackCalls(next http.Handler) http.Handler {
 	})
 }
 
-// linkCall is the grpc.UnaryClientInterceptor of the gateway. No other client can guess the identifier.
+// linkCall is the grpc.UnaryClientInterceptor of the gateway.
 func (c *Config) linkCall(
 	ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker,
 	options ...grpc.CallOption,
 ) error {
-	id, call := rand.Text(), getGatewayCall(ctx)
+	call := getGatewayCall(ctx)
 	defer call.body.releaseMemory()
 	if err := call.body.getRefusal(); err != nil {
 		return err // What followed the request in the body was refused, so its charge is gone.
 	}
-	c.Calls.byID.Store(id, call)
-	defer c.Calls.byID.Delete(id)
-	ctx = metadata.AppendToOutgoingContext(addGatewayClient(ctx), rpcmeta.GatewayCallKey, id)
+	ctx, removeCall := c.Calls.AddCall(addGatewayClient(ctx), call)
+	defer removeCall()
 	ctx = deadline.SetStartTime(ctx, time.Now())
 	options = append(options, grpc.PerRPCCredentials(deadline.OutgoingMetadata{}))
 	return c.holdRefusal(ctx, func() error {
@@ -86,12 +85,20 @@ func (c *Config) linkCall(
 	})
 }
 
+// AddCall returns a context whose unary calls through the loopback pass the memory of their response to holder. No other
+// client can guess its identifier.
+func (c *Calls) AddCall(ctx context.Context, holder limit.GatewayCall) (_ context.Context, remove func()) {
+	id := rand.Text()
+	c.byID.Store(id, holder)
+	return metadata.AppendToOutgoingContext(ctx, rpcmeta.GatewayCallKey, id), func() { c.byID.Delete(id) }
+}
+
 // FindCall returns nil unless one of ids, the values of rpcmeta.GatewayCallKey, belongs to a call of the gateway.
 func (c *Calls) FindCall(ids []string) limit.GatewayCall {
 	for _, id := range ids {
 		call, isFound := c.byID.Load(id)
 		if isFound {
-			return call.(*gatewayCall)
+			return call.(limit.GatewayCall)
 		}
 	}
 	return nil
@@ -179,16 +186,18 @@ func (c *gatewayCall) DisconnectClient() {
 	}
 }
 
-// tryReserveChunk reports whether a watch response of sizeBytes can be written as one chunk, which clients such as
-// etcd3gw decode by itself. The limit covers an event with two values of the largest size.
-func (c *gatewayCall) tryReserveChunk(sizeBytes int) bool {
-	var memory limit.Allocation
-	config := c.body.config
-	if c.isHTTP1 && sizeBytes <= 2*config.MaxReceiveBytes &&
-		config.Limiter.TryChargeResponse(&memory, limit.GatewayCopyCount*sizeBytes) {
-		c.chunkMemory = config.Limiter.StartDelivery(c, &memory)
+// reserveChunk waits until a watch response of sizeBytes can be written as one chunk, which clients such as etcd3gw
+// decode by itself. It leaves c.chunkMemory nil if the response can never fit.
+func (c *gatewayCall) reserveChunk(sizeBytes int) error {
+	limiter := c.body.config.Limiter
+	if !c.isHTTP1 || limit.GatewayCopyCount*sizeBytes > limiter.GetMaxResponseBytes() {
+		return nil
 	}
-	return c.chunkMemory != nil
+	memory, err := limiter.WaitForResponseMemory(c.ctx, limit.GatewayCopyCount*sizeBytes)
+	if err == nil {
+		c.chunkMemory = limiter.StartDelivery(c, &memory)
+	}
+	return err
 }
 
 func (c *gatewayCall) releaseChunk() {

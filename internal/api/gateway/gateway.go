@@ -50,18 +50,12 @@ type Config struct {
 // NewHandler returns the gateway. Its first requests open connections to loopback.
 func NewHandler(loopback Loopback, config *Config) (handler http.Handler, closeGateway func() error) {
 	listener := loopback.listener
-	streamTransport := &http.Transport{
-		Protocols: new(http.Protocols), DisableCompression: true,
-		HTTP2:       &http.HTTP2Config{MaxReceiveBufferPerStream: gatewayStreamWindowBytes},
-		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return listener.DialContext(ctx) },
-	}
-	streamTransport.Protocols.SetUnencryptedHTTP2(true)
 	connection, err := grpc.NewClient("passthrough:gateway",
 		grpc.WithContextDialer(
 			func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) },
 		),
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(gatewayBufferBytes),
-		grpc.WithUnaryInterceptor(config.linkCall), grpc.WithStreamInterceptor(newGatewayStreamer(streamTransport)),
+		grpc.WithUnaryInterceptor(config.linkCall), grpc.WithStreamInterceptor(newGatewayStreamer(loopback.streams)),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(config.Limiter.GetMaxResponseBytes())))
 	mux := runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, gatewayMarshaler{&runtime.JSONPb{

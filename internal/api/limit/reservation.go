@@ -62,6 +62,9 @@ func (r *Reservation) EstimateElementBytes(method string, getEncoding func() []b
 // HasMemory reports whether the response is large enough to be charged.
 func (r *Reservation) HasMemory() bool { return r.memory.pool != nil }
 
+// AdoptMemory moves memory to r, which has none, and leaves it empty.
+func (r *Reservation) AdoptMemory(memory *Allocation) { r.memory, *memory = *memory, Allocation{} }
+
 // ResetUsage lets the current attempt use the memory that it has reserved in advance.
 func (r *Reservation) ResetUsage() { r.usedBytes = 0 }
 

@@ -187,6 +187,16 @@ func (t *Table) CountLeaseKeys(id kv.LeaseID) int {
 	return l.CountKeys()
 }
 
+// MeasureLeaseKeys returns the number and the total length of the keys that are attached to the lease with id.
+func (t *Table) MeasureLeaseKeys(id kv.LeaseID) (keyCount, keyBytes int) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if l := t.byID[id]; l != nil {
+		return l.keys.keyCount, l.keys.keyBytes
+	}
+	return 0, 0
+}
+
 // GetMemoryBytes estimates the memory of the leases and of their copies of keys.
 func (t *Table) GetMemoryBytes() int64 {
 	t.mutex.RLock()
