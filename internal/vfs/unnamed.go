@@ -3,12 +3,18 @@ package vfs
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
+	"syscall"
 )
 
 // UnnamedFile is a file that the kernel frees when its process ends, even by a kill, unless it was published. On a
-// file system without O_TMPFILE, such as NFS, it has a temporary name until Close.
+// file system without O_TMPFILE, such as NFS, it has a temporary name until Close or, after a kill, until another
+// process of this host creates such a file in its directory.
 type UnnamedFile struct {
 	// File.Name is a path by which this process can open the file again.
 	*os.File
@@ -24,12 +30,39 @@ func createUnnamedFile(directory string, openFile func(directory string) (*os.Fi
 	file, err := openFile(directory)
 	hasTemporaryName := errors.Is(err, errors.ErrUnsupported)
 	if hasTemporaryName {
-		file, err = os.CreateTemp(directory, "revctl-*.part")
+		file, err = createNamedFile(directory)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return &UnnamedFile{file, hasTemporaryName}, nil
+}
+
+// cleanedDirectories has the directories from which this process has removed abandoned files.
+var cleanedDirectories sync.Map
+
+// createNamedFile names the file after this process. A lock could not show that it runs, because bbolt locks the file too.
+func createNamedFile(directory string) (*os.File, error) {
+	host, err := os.Hostname()
+	if err != nil {
+		return nil, err
+	}
+	prefix := fmt.Sprintf("revctl-%08x-", crc32.ChecksumIEEE([]byte(host)))
+	if _, isCleaned := cleanedDirectories.LoadOrStore(directory, true); !isCleaned {
+		removeAbandonedFiles(directory, prefix)
+	}
+	return os.CreateTemp(directory, fmt.Sprint(prefix, os.Getpid(), "-*.part"))
+}
+
+// removeAbandonedFiles removes what it can of the files whose name has prefix and the id of a process that has ended.
+func removeAbandonedFiles(directory, prefix string) {
+	names, _ := fs.Glob(os.DirFS(directory), prefix+"*.part")
+	for _, name := range names {
+		var processID int
+		if _, err := fmt.Sscanf(name, prefix+"%d-", &processID); err == nil && errors.Is(syscall.Kill(processID, 0), syscall.ESRCH) {
+			_ = os.Remove(filepath.Join(directory, name))
+		}
+	}
 }
 
 // Publish gives the file the name path, which must not exist. It syncs neither the file nor its directory.

@@ -37,3 +37,9 @@ Peak resident memory in MB of the view and the encoding of its responses, for 40
 ## Test
 
 `TestKubectlRewind/LargeRequests` in test/kubernetes, `TestLargeNamespaceNeedsBoundedMemory` and `TestMetadataStoreReadsSameGraph`.
+
+## A limit in bytes (K19)
+
+Metadata still grew without a bound: finalizers and labels can take 1 MB in each object, and three resources keep their content. Each graph
+now counts an estimate of its entries, and the check is refused at 256 MiB, which is about 130,000 small versions. The error names revctl.
+The estimate was not compared with a heap profile. `TestLargeNamespaceNeedsBoundedMemory/GraphWithLargeMetadataIsRefused`.

@@ -45,3 +45,15 @@ func newMetadataEntry(keyValue *mvccpb.KeyValue, object *kube.Object, decodeErr 
 	}
 	return kube.NewEntry(keyValue, object, decodeErr)
 }
+
+// estimateEntryBytes covers entry and its node in a graph.
+func estimateEntryBytes(entry *kube.Entry) int {
+	const fixedBytes, decodedBytesPerByte = 1 << 10, 4
+	encodedBytes := len(entry.Key) + len(entry.Value)
+	if entry.Object != nil {
+		if metadata, isPlain := entry.Object.Metadata.(*metav1.ObjectMeta); isPlain {
+			encodedBytes += metadata.Size()
+		}
+	}
+	return fixedBytes + decodedBytesPerByte*encodedBytes
+}

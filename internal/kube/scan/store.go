@@ -58,6 +58,8 @@ type Store struct {
 	isOpaque bool
 	// omitsContent marks a result of NewMetadataStore.
 	omitsContent bool
+	// RecordEntryBytes, if set, receives an estimate of the memory of each result of NewEntry. It can be called concurrently.
+	RecordEntryBytes func(sizeBytes int)
 }
 
 // NewStore returns a Store for API servers whose --etcd-prefix is prefix.
@@ -153,10 +155,15 @@ func (s *Store) NewEntry(ctx context.Context, keyValue *mvccpb.KeyValue) *kube.E
 		return nil
 	}
 	object, err := s.DecodeValue(ctx, string(keyValue.Key), keyValue.Value)
+	newEntry := kube.NewEntry
 	if s.omitsContent && !slices.Contains(linkingResources, s.IdentifyKey(string(keyValue.Key), object).Path) {
-		return newMetadataEntry(keyValue, object, err)
+		newEntry = newMetadataEntry
 	}
-	return kube.NewEntry(keyValue, object, err)
+	entry := newEntry(keyValue, object, err)
+	if s.RecordEntryBytes != nil {
+		s.RecordEntryBytes(estimateEntryBytes(entry))
+	}
+	return entry
 }
 
 func (s *Store) newVersionEntry(ctx context.Context, version *historypb.Version) *kube.Entry {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -20,6 +21,12 @@ const reasonHiddenData = "it has or had data or other dependents that you cannot
 
 // graphLimit bounds the concurrent calls of readGraph, each of which can hold the metadata of a whole namespace.
 var graphLimit = semaphore.NewWeighted(4)
+
+// maxGraphBytes keeps the graphs of graphLimit within half of the memory limit of the shipped manifest.
+const maxGraphBytes = 256 << 20
+
+var errGraphTooLarge = fmt.Errorf("%w: the namespace has too much history for rewind-apiserver to check this plan; "+
+	"ask an administrator to use revctl", ErrInvalidRequest)
 
 // CheckDependencies finds the writes that the planner would decide wrongly, because a related object appears to be
 // absent. Beyond the view, it reveals only whether a visible object has such a dependent.
@@ -48,7 +55,7 @@ func (v *View) CheckDependencies(
 		return nil, err
 	}
 	defer graphLimit.Release(1)
-	whole, err := v.readGraph(ctx, writes)
+	whole, err := v.readGraph(ctx, writes, maxGraphBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +80,10 @@ func (v *View) CheckDependencies(
 }
 
 // readGraph reads, with all permissions, what the namespace has lost since the revisions of writes, and what it has.
-func (v *View) readGraph(ctx context.Context, writes []protocol.PlannedWrite) (*graph.Graph, error) {
+// It fails once that exceeds maxBytes.
+func (v *View) readGraph(ctx context.Context, writes []protocol.PlannedWrite, maxBytes int64) (*graph.Graph, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	request := kube.Request{Selection: kube.SelectNamespace(v.Store.Prefix, v.namespace), Undelete: true}
 	request.Revision = v.revision
 	readsLiveObjects, adapters := false, kinds.NewAdapters()
@@ -84,17 +94,26 @@ func (v *View) readGraph(ctx context.Context, writes []protocol.PlannedWrite) (*
 		readsLiveObjects = readsLiveObjects || write.Action != kube.ActionCreate
 	}
 	store := v.Store.NewMetadataStore()
+	var usedBytes atomic.Int64
+	store.RecordEntryBytes = func(sizeBytes int) {
+		if usedBytes.Add(int64(sizeBytes)) > maxBytes {
+			cancel(errGraphTooLarge)
+		}
+	}
 	deletions, err := store.ReadGraph(ctx, request, adapters)
-	if err != nil || !readsLiveObjects {
+	if err = cmp.Or(context.Cause(ctx), err); err != nil || !readsLiveObjects {
 		return deletions, err
 	}
 	history := deletions.History
 	objects, err := store.ListObjects(ctx, request.Selection, history.Revision)
+	if err = cmp.Or(context.Cause(ctx), err); err != nil {
+		return nil, err
+	}
 	for _, live := range objects {
 		ref := v.Store.IdentifyKey(string(live.Key), live.Object)
 		history.Versions = append(history.Versions, graph.Version{Ref: ref, Entry: live})
 	}
-	return graph.BuildGraph(history, adapters.ListImplicitParents), err
+	return graph.BuildGraph(history, adapters.ListImplicitParents), nil
 }
 
 // isHidden reports whether a plan needs object, and no list in the view has it.

@@ -3,6 +3,7 @@ package view
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -83,9 +84,19 @@ func TestLargeNamespaceNeedsBoundedMemory(t *testing.T) {
 		_, err := connection.Delete(ctx, keys.Key, clientv3.WithRange(keys.RangeEnd))
 		require.NoError(t, err)
 		v, heapBytes := openView(t, connection, kube.DefaultPrefix, allowed), measureHeapBytes()
-		whole, err := v.readGraph(ctx, []protocol.PlannedWrite{{Action: kube.ActionUpdate, Revision: revision}})
+		whole, err := v.readGraph(ctx, []protocol.PlannedWrite{{Action: kube.ActionUpdate, Revision: revision}}, 4*valueBytes)
 		require.NoError(t, err)
 		require.Less(t, measureHeapBytes()-heapBytes, int64(4*valueBytes))
 		require.Len(t, whole.ListByPrefix(prefix), objectCount+1)
+	})
+
+	t.Run("GraphWithLargeMetadataIsRefused", func(t *testing.T) {
+		metadata := kubetest.NewMetadata("finalized")
+		metadata.Finalizers = slices.Repeat([]string{strings.Repeat("f", 50)}, valueBytes/50)
+		_, err := connection.Put(ctx, prefix+metadata.Name, kubetest.Encode(&corev1.ConfigMap{ObjectMeta: metadata}))
+		require.NoError(t, err)
+		v := openView(t, connection, kube.DefaultPrefix, allowed)
+		_, err = v.readGraph(ctx, []protocol.PlannedWrite{{Action: kube.ActionUpdate, Revision: revision}}, 4*valueBytes)
+		require.ErrorIs(t, err, errGraphTooLarge)
 	})
 }
