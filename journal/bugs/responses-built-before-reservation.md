@@ -22,7 +22,7 @@ read waits, so they take over the inner one, as the gateway does.
 Reserving a page as it grows was not enough for `ReadChanges`: 400 calls each read a first event of 1 MB, and reached 482 MiB. The
 page now also takes a scan slot.
 
-A watch response of the JSON gateway now waits for the memory of one chunk. It is split only if three copies exceed the share of large responses.
+A watch response of the JSON gateway now waits for the memory of one chunk. It is still split above twice the receive limit, or if three copies exceed the share of large responses. Lifting the first limit failed `TestGatewayHoldsOnlyPartsOfResponseOfStream`.
 
 ## Tests
 

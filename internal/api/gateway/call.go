@@ -187,10 +187,11 @@ func (c *gatewayCall) DisconnectClient() {
 }
 
 // reserveChunk waits until a watch response of sizeBytes can be written as one chunk, which clients such as etcd3gw
-// decode by itself. It leaves c.chunkMemory nil if the response can never fit.
+// decode by itself. It leaves c.chunkMemory nil if the response can never fit, or exceeds an event with two values of the
+// largest size.
 func (c *gatewayCall) reserveChunk(sizeBytes int) error {
 	limiter := c.body.config.Limiter
-	if !c.isHTTP1 || limit.GatewayCopyCount*sizeBytes > limiter.GetMaxResponseBytes() {
+	if !c.isHTTP1 || sizeBytes > 2*c.body.config.MaxReceiveBytes || limit.GatewayCopyCount*sizeBytes > limiter.GetMaxResponseBytes() {
 		return nil
 	}
 	memory, err := limiter.WaitForResponseMemory(c.ctx, limit.GatewayCopyCount*sizeBytes)
