@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/crypto/bcrypt"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/protofield"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
+	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/storage/memory"
 )
 
@@ -122,5 +124,19 @@ func TestNoCallRevivesExpiredToken(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		require.ErrorIs(t, getStatus(nameTenant(proxyCtx)), auth.ErrUntrustedProxy)
 		require.ErrorIs(t, getError(renewAsProxy(proxyCtx, t, pb.NewLeaseClient(connection), token)), auth.ErrUntrustedProxy)
+	})
+}
+
+func TestMemberThatCatchesUpRelaysNoRenewalWithExpiredToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := serverState{status: status.Status{LeaderID: 2}, hasForwarder: true}.newConfig(t)
+		backend := config.Backend.(*localBackend)
+		backend.enableAuthentication(t)
+		_, connection := serveInMemory(t, config)
+		ctx := backend.addTenantToken(t.Context())
+		renewal := grpc.StreamServerInfo{FullMethod: pb.Lease_LeaseKeepAlive_FullMethodName}
+		require.ErrorContains(t, callWithEmptyRequest(ctx, connection, renewal), "member is catching up")
+		time.Sleep(2 * api.DefaultTokenTTL)
+		require.ErrorIs(t, callWithEmptyRequest(ctx, connection, renewal), rpctypes.ErrGRPCInvalidAuthToken)
 	})
 }

@@ -80,3 +80,19 @@ func TestRepeatedLoginSharesOnlyHashOfSamePassword(t *testing.T) {
 		require.Equal(t, hashDuration, time.Since(startTime), "an earlier result was kept")
 	})
 }
+
+func TestFirstLoginsShareHashOnlyWithinClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount = 5
+		hashers, startTime := newSimulatedHashers(1), time.Now()
+		var logins sync.WaitGroup
+		for range clientCount {
+			ctx := admission.WithClient(t.Context(), admission.NewClient())
+			for range 3 {
+				logins.Go(func() { assert.NoError(t, hashers.checkFirstLogin(ctx, []byte("password"), "password")) })
+			}
+		}
+		logins.Wait()
+		require.Equal(t, clientCount*hashDuration, time.Since(startTime))
+	})
+}

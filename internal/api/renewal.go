@@ -220,7 +220,7 @@ func (c *renewalCall) confirmDenials(renewals []*renewal) {
 func (c *renewalCall) routeRenewal(started *renewal, granted grant) {
 	started.caller = granted.caller
 	switch {
-	case granted.err != nil && c.canDenyRenewals():
+	case granted.err != nil && (c.canDenyRenewals() || c.hasExpiredToken(granted)):
 		started.finishAttempt(newDeniedRenewal(started.request, granted.err), nil)
 	case c.Proxy != nil:
 		c.Renewer.RenewLease(started, started.request, started.finishAttempt)

@@ -31,6 +31,11 @@ func (c *renewalCall) canDenyRenewals() bool {
 	return c.Backend.GetStatus().IsServing && (c.Proxy == nil || !c.isShared())
 }
 
+// hasExpiredToken reports whether only its age makes the token of granted invalid. The next server does not check that.
+func (c *renewalCall) hasExpiredToken(granted grant) bool {
+	return !c.isShared() && c.identifyCallerWith(granted.access, c.guard.stream, false).err == nil
+}
+
 // replaceCallerFields returns the credentials of request, whose unknown fields it replaces by those for the next server.
 func (c *renewalCall) replaceCallerFields(request *pb.LeaseKeepAliveRequest) (chain []auth.Credentials) {
 	isShared := c.isShared()

@@ -7,7 +7,8 @@ Found by an independent model tester at cab6a331 (ST10).
 **Cause.** A member must accept a token that only a proxy has seen in use. It then recorded that as a use. It also skipped the expiry
 of the proxy's own token.
 
-**Fix.** Nothing refreshes an expired entry, and the last token of a chain can expire. A stream of relayed renewals checks its own token too.
+**Fix.** Nothing refreshes an expired entry, and the last token of a chain can expire. A stream of relayed renewals checks its own token too, and a member that
+is catching up relays none with a token that it knows to be expired. One with an empty disk cannot know that.
 
 **Test.** `TestNoCallRevivesExpiredToken` in internal/api.
 

@@ -21,7 +21,7 @@ A member that was cut off also held each login for 2 s, for a barrier.
 | **All processors, a queue of their own and a shared hash for logins with a token** | Chosen |
 
 clientv3 sends its last token with each login. Such logins go first, and those with the same password share the hash that is in
-progress. The work then follows the number of users, not of clients or streams. Callers without a token share nothing, because an
+progress. The work then follows the number of users, not of clients or streams. Callers without a token share a hash only within their connection, because an
 early answer would reveal a correct guess faster than bcrypt. A holder of a token can still try that while another logs in.
 
 A login waits 250 ms for its barrier. Only a failure waits for the full one.
