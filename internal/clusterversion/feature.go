@@ -78,4 +78,6 @@ const (
 	PutOnlyBlocks = Feature(V6)
 	// JumpNotice makes the jump after a loss keep the revisions up to that of the commit notice with which its entry starts.
 	JumpNotice = Feature(V6)
+	// IndexLeases stores the leases of keys in the index file, so that a start does not read their records.
+	IndexLeases = Feature(V6)
 )

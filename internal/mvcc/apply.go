@@ -3,6 +3,7 @@ package mvcc
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
@@ -23,6 +24,10 @@ type applier struct {
 	leases *lease.Table
 	// batch is the batch being applied.
 	batch *Batch
+	// lastIndex is the Index of the last batch, or zero if there was none since Reset.
+	lastIndex uint64
+	// leaseDenialIndex points to that field of the Store.
+	leaseDenialIndex *atomic.Uint64
 	// caller is from the header of the command being applied, and zero without a header.
 	caller  auth.Identity
 	memory  membudget.Budget
@@ -66,8 +71,7 @@ func (a *applier) applyBatch(batch *Batch) ([]Result, error) {
 	a.batch = batch
 	a.updateClusterStart()
 	previousNow, previousOldestRevision := a.now, a.window.oldestRevision
-	a.now += max(batch.Elapsed-a.lastElapsed, 0)
-	a.lastElapsed = batch.Elapsed
+	a.advanceClock()
 	if batch.FollowsLoss {
 		if err := a.skipLostRevisions(); err != nil {
 			return nil, err
@@ -94,12 +98,18 @@ func (a *applier) applyBatch(batch *Batch) ([]Result, error) {
 	if err := a.expireLeases(); err != nil {
 		return nil, err
 	}
+	a.sealDeletions(previousNow)
 	a.advanceWindow()
 	a.updateRevisionOffset()
 	if a.clusterVersion.Has(clusterversion.PredecessorDiscard) && !a.clusterVersion.Has(clusterversion.HistoryErasure) {
 		a.discardPredecessors()
 	}
 	return results, a.eraseExpiredHistory(previousNow, previousOldestRevision)
+}
+
+func (a *applier) advanceClock() {
+	a.now += max(a.batch.Elapsed-a.lastElapsed, 0)
+	a.lastElapsed, a.lastIndex = a.batch.Elapsed, a.batch.Index
 }
 
 func (a *applier) applyCommand(command []byte) (any, error) {

@@ -14,6 +14,9 @@ const ErasureInterval = time.Hour
 // minIdleErasureInterval lets an erasure finish although the window stops after each write. A new one starts it again.
 const minIdleErasureInterval = 10 * time.Minute
 
+// outOfSpaceSealCount is the number of calls of SealDeletions in each window while puts are refused.
+const outOfSpaceSealCount = 32
+
 // GetErasureIndex returns the log index of the last erasure of expired versions since Open or Reset, or zero. Entries
 // up to it can hold their values.
 func (s *Store) GetErasureIndex() uint64 { return s.getSummary().window.erasureIndex }
@@ -60,4 +63,16 @@ func (a *applier) discardDeletedValues() error {
 		a.hash = mixHash(a.hash, int64(kindAlarm), int64(revision))
 		return false
 	})
+}
+
+// sealDeletions runs after each batch, before which the clock was at previousNow. A deleted value is freed only when the
+// whole file with its tombstone has left the window, and few writes would keep that file open.
+func (a *applier) sealDeletions(previousNow time.Duration) {
+	interval := a.policy.Retention
+	if a.isOutOfSpace() {
+		interval /= outOfSpaceSealCount
+	}
+	if interval > 0 && a.now/interval != previousNow/interval {
+		a.engine.SealDeletions()
+	}
 }

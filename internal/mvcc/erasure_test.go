@@ -2,11 +2,14 @@ package mvcc_test
 
 import (
 	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -83,4 +86,48 @@ func TestWindowThatStopsAfterEachWriteStartsFewErasures(t *testing.T) {
 	}
 	delete(erasureIndexes, 0)
 	require.Len(t, erasureIndexes, 2, "expected one erasure at the first stop, and one for all later ones")
+}
+
+// Clients keep deleting small keys, so the window never stops.
+func TestDeletedValuesAreFreedUnderFewWrites(t *testing.T) {
+	const retention, valueBytes = 10 * time.Minute, 2 << 20
+	for name, test := range map[string]struct {
+		hasAlarm bool
+		maxDelay time.Duration
+	}{"out of space": {true, retention * 11 / 10}, "with space": {false, retention * 21 / 10}} {
+		t.Run(name, func(t *testing.T) {
+			engine, err := segment.Open(memfs.New(0), "/data")
+			require.NoError(t, err)
+			defer func() { require.NoError(t, engine.Close()) }()
+			f := newFixtureOn(t, engine)
+			defer f.Close()
+			f.execute(mvcc.EncodeClusterVersion(clusterversion.Max))
+			f.execute(mvcc.EncodePolicy(mvcc.Policy{Retention: retention}))
+			f.putKeys("event", 1000, "", 0)
+			value := make([]byte, valueBytes)
+			_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+			f.write(newPut("large", string(value)))
+			if test.hasAlarm {
+				f.execute(mvcc.EncodeAlarm(&pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE}))
+			}
+			deletedCount := 0
+			deleteEvents := func(duration time.Duration) {
+				for endTime := f.elapsed + duration; f.elapsed < endTime; deletedCount++ {
+					f.write(newDelete(fmt.Sprintf("event%06d", deletedCount), ""))
+					f.execute(f.BuildCommitNotice())
+					f.advanceTime(10 * time.Second)
+				}
+				require.NoError(t, engine.Checkpoint(f.MarshalState())())
+				for hasMore := true; hasMore; {
+					hasMore, err = engine.Maintain()
+					require.NoError(t, err)
+				}
+			}
+			deleteEvents(retention * 3 / 2)
+			require.Greater(t, engine.GetStats().DiskBytes, int64(valueBytes))
+			f.write(newDelete("large", ""))
+			deleteEvents(test.maxDelay)
+			require.Less(t, engine.GetStats().DiskBytes, int64(valueBytes/2))
+		})
+	}
 }

@@ -96,6 +96,7 @@ func (a *applier) newLeaseTimer(ttlSeconds int64) lease.Timer {
 
 func (a *applier) applyLeaseRenew(request *pb.LeaseKeepAliveRequest) (any, error) {
 	if err := a.authorizeLease(request.ID); err != nil {
+		a.leaseDenialIndex.Store(a.batch.Index)
 		return nil, err
 	}
 	response := &pb.LeaseKeepAliveResponse{Header: a.getReader().newHeader(), ID: request.ID}
@@ -110,6 +111,7 @@ func (a *applier) applyLeaseRenew(request *pb.LeaseKeepAliveRequest) (any, error
 
 func (a *applier) applyLeaseRevoke(request *pb.LeaseRevokeRequest) (any, error) {
 	if err := a.authorizeLease(request.ID); err != nil {
+		a.leaseDenialIndex.Store(a.batch.Index)
 		return nil, err
 	}
 	l := a.leases.GetLease(kv.LeaseID(request.ID))

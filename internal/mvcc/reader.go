@@ -27,6 +27,7 @@ type reader struct {
 type sharedView struct {
 	reader
 	summary        summary
+	origin         viewOrigin
 	referenceCount atomic.Int64
 	engineView     storage.View
 }

@@ -68,6 +68,8 @@ type Store struct {
 	// clusterUnixNanos is the time of the last batch that had one since Open, or zero. Unlike a commit time, it can go back.
 	clusterUnixNanos atomic.Int64
 	pointRequest     atomic.Pointer[pointRequest]
+	// leaseDenialIndex is the last entry in which Apply has denied a renewal or a revocation.
+	leaseDenialIndex atomic.Uint64
 }
 
 // Open returns the store that engine and state hold. state is what MarshalState returned at the engine's
@@ -113,7 +115,7 @@ func (s *Store) loadState(engine storage.Engine, encodedState []byte) error {
 		return err
 	}
 	memory := s.applier.memory
-	s.applier = applier{engine: engine, state: state, leases: &s.leases}
+	s.applier = applier{engine: engine, state: state, leases: &s.leases, leaseDenialIndex: &s.leaseDenialIndex}
 	s.applier.observer = s.observer
 	s.applier.setMemoryBudget(memory)
 	engine.SetClusterVersion(state.clusterVersion)
@@ -160,6 +162,7 @@ func (s *Store) publish(engineView storage.View) {
 	if !s.isFollower {
 		a.midpointRevision = a.findMidpointRevision()
 		s.publishAccess()
+		a.engine.SetOutOfSpace(a.isOutOfSpace())
 	}
 	s.replaceView(a.summary, engineView)
 	s.releaseHeldView()
@@ -180,6 +183,7 @@ func (s *Store) GetEventCounts() (putCount, deleteCount int64) {
 
 func (s *Store) replaceView(visible summary, engineView storage.View) {
 	view := &sharedView{summary: visible, engineView: engineView}
+	view.origin = viewOrigin{s.applier.lastIndex, s.applier.lastElapsed, s.applier.access}
 	view.reader = reader{engineView, &view.summary.window}
 	view.referenceCount.Store(1)
 	if previous := s.published.Swap(view); previous != nil {

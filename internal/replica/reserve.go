@@ -18,8 +18,6 @@ const (
 	minRetainedLogDivisor = 8
 	// The put limit leaves this fraction of the margin free.
 	unusedMarginDivisor = 4
-	// A full member must fall below its quota or its index limit by this fraction.
-	hysteresisDivisor = 20
 	// A charged byte can add to the storage and to the reserve.
 	diskBytesPerChargedByte = 2
 	// putLimitTimeout is the time for which a rejected command waits for a higher put limit.
@@ -68,11 +66,11 @@ func (r *Replica) measureSpace(previous spaceReport) spaceReport {
 	limitBytes := chargedBytes + max(1, (spareBytes-marginBytes/unusedMarginDivisor)/diskBytesPerChargedByte)
 	if previous.IsDiskFull {
 		marginBytes += marginBytes / 2
-		quotaBytes -= quotaBytes / hysteresisDivisor
+		quotaBytes -= quotaBytes / storage.HysteresisDivisor
 	}
 	maxIndexBytes := r.config.Memory.GetMaxIndexBytes()
 	if previous.IsMemoryFull {
-		maxIndexBytes -= maxIndexBytes / hysteresisDivisor
+		maxIndexBytes -= maxIndexBytes / storage.HysteresisDivisor
 	}
 	isDiskFull := r.fileSystem.isWaiting() || spareBytes < marginBytes || quotaBytes > 0 && stats.DiskBytes > quotaBytes
 	isMemoryFull := r.getIndexBytes() > maxIndexBytes

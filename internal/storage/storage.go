@@ -23,6 +23,9 @@ const (
 	MaxLogBytes = 448 << 20
 )
 
+// HysteresisDivisor is the fraction of its quota or its index limit by which a full member must fall below that.
+const HysteresisDivisor = 20
+
 var (
 	// ErrCorrupt reports that persisted data is missing or fails its checksum.
 	ErrCorrupt = errors.New("storage is corrupt")
@@ -180,6 +183,9 @@ type Writer interface {
 	// revision never decreases. With erase, Maintain promptly removes the discarded bytes from every file, also
 	// after a restart.
 	SetBaseRevision(revision kv.Revision, erase bool)
+	// SealDeletions lets Maintain free the keys that were deleted so far as soon as the base revision has reached the
+	// current revision, however little is appended later. It is called between revisions.
+	SealDeletions()
 	// SetClusterVersion lets the files of later checkpoints use the formats of version. It is not persisted.
 	SetClusterVersion(version clusterversion.Version)
 	// Publish makes every appended event visible to new views. It is called between revisions.
@@ -208,6 +214,8 @@ type Engine interface {
 	Maintain() (hasMore bool, err error)
 	// SetQuota makes Maintain free space earlier as Stats.DiskBytes approaches quotaBytes. Zero means no quota.
 	SetQuota(quotaBytes int64)
+	// SetOutOfSpace tells Maintain that puts are refused, so that it frees even the space that is costly to free.
+	SetOutOfSpace(isOutOfSpace bool)
 	// GetStats returns current sizes.
 	GetStats() Stats
 	// Close releases the engine without persisting it and does not touch its directory afterwards. Views and

@@ -126,6 +126,7 @@ func (f osFile) Map(sizeBytes int64) ([]byte, func() error, error) {
 		release()
 		return nil, nil, &fs.PathError{Op: "mmap", Path: f.Name(), Err: err}
 	}
+	_ = unix.Madvise(content, unix.MADV_RANDOM) // It affects only speed.
 	return content, func() error {
 		defer release()
 		return unix.Munmap(content)

@@ -79,7 +79,8 @@ type File interface {
 	GetSize() (int64, error)
 	// Map returns a read-only memory mapping of the first sizeBytes bytes, and the function that releases it. Reading
 	// it faults if the file was truncated or the device fails; see debug.SetPanicOnFault. It stays valid after Close and
-	// Remove. A file system without mappings returns errors.ErrUnsupported.
+	// Remove. A file system without mappings returns errors.ErrUnsupported. A read loads only its own pages from the disk;
+	// see StartReadAhead.
 	Map(sizeBytes int64) (content []byte, unmap func() error, err error)
 }
 

@@ -107,6 +107,10 @@ func (*engine) SetClusterVersion(clusterversion.Version) {}
 
 func (*engine) SetQuota(int64) {}
 
+func (*engine) SetOutOfSpace(bool) {}
+
+func (*engine) SealDeletions() {}
+
 func (e *engine) Publish() error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/voskar-cloud/revstore/internal/clock"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
@@ -19,6 +20,8 @@ type Options struct {
 	FileBytes int
 	// StepBytes is what one step of Maintain normally writes and syncs. A sync of the Raft log can queue behind it.
 	StepBytes int
+	// Clock, unless it is nil, times syncs, so that steps grow on a disk with a high latency.
+	Clock clock.Clock
 	// MinReplayCount is the number of records after the index file that never justify writing a new one.
 	MinReplayCount int64
 	// Memory sizes the caches and buffers. It does not affect the files.
@@ -34,7 +37,7 @@ type Options struct {
 // NewOptions returns the options of a member.
 func NewOptions(memory membudget.Budget) Options {
 	return Options{
-		FileBytes: 16 << 20, StepBytes: 256 << 10, MinReplayCount: 100_000, Memory: memory,
+		FileBytes: 16 << 20, StepBytes: 256 << 10, MinReplayCount: 100_000, Memory: memory, Clock: clock.System{},
 		MarginBytes: storage.MarginBytes + storage.MaxLogBytes,
 	}
 }
@@ -58,6 +61,9 @@ type Engine struct {
 	// obsoleteBytes is the size of the replaced files that are not closed yet, and so still take space.
 	obsoleteBytes atomic.Int64
 	quotaBytes    atomic.Int64
+	isOutOfSpace  atomic.Bool
+	// stepScale is the last result of pacer.getStepScale, or zero.
+	stepScale atomic.Int32
 	// corruption is the first damage that a read found.
 	corruption      atomic.Pointer[error]
 	warmUp          sync.WaitGroup

@@ -117,7 +117,7 @@ func (r *reader) scanLog(query storage.EventQuery, after, limit record.Address, 
 		return !isDone && err == nil
 	}
 	filterErr := r.visitBlockSets(hashes, start, end, query.Descending, func(blocks blockSet) bool {
-		return blocks.visitBlocks(start, end, query.Descending, scanBlock)
+		return blocks.scanBlocks(start, end, query.Descending, scanBlock)
 	})
 	return cmp.Or(filterErr, err)
 }

@@ -78,7 +78,7 @@ func TestTruncationOfMappedFileIsCorruption(t *testing.T) {
 func TestForeignDirectoryIsRefusedUntouched(t *testing.T) {
 	for name, content := range map[string][]byte{
 		"db":       []byte("another program's data"),
-		"MANIFEST": record.AppendFrame(nil, 0, []byte("revstore segment\x03")),
+		"MANIFEST": record.AppendFrame(nil, 0, []byte("revstore segment\x04")),
 	} {
 		path := t.TempDir()
 		require.NoError(t, os.WriteFile(filepath.Join(path, name), content, 0o600))

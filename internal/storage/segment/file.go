@@ -46,6 +46,8 @@ type dataFile struct {
 	// Likewise, mix and sealBaseRevision are for describeDataFile. Open does not restore those of a sealed file.
 	mix              valueMix
 	sealBaseRevision kv.Revision
+	// hasDeletion reports that the active log file has a tombstone.
+	hasDeletion bool
 	// filter is nil until the file is complete, and can stay so.
 	filter atomic.Pointer[keyFilter]
 	// keyOrders maps the start and end address of a span to its *keyOrder.
@@ -78,7 +80,7 @@ func (f *dataFile) getRecordBytes() int64 {
 	return int64(f.getEnd() - f.start)
 }
 
-// trackRecord updates the marks, lastHeader and mix for the record that is added next.
+// trackRecord updates the marks, lastHeader, mix and hasDeletion for the record that is added next.
 func (f *dataFile) trackRecord(added *record.Record) {
 	// Marks are spaced by offset: the addresses of a packed file get sparser with age, until each would have a mark.
 	offset := int64(added.Address - f.start)
@@ -91,6 +93,7 @@ func (f *dataFile) trackRecord(added *record.Record) {
 		f.marks.Store(&extended)
 	}
 	f.lastHeader = added.RevisionHeader
+	f.hasDeletion = f.hasDeletion || added.Kind == record.Delete
 	f.mix.addRecord(added)
 }
 
@@ -159,12 +162,14 @@ func (f *dataFile) decodeRecord(offset int64, address record.Address, output *re
 // scanRecords visits the file's records with addresses in [start, end). In a log file, start is a record boundary.
 func (f *dataFile) scanRecords(start, end record.Address, visit func(*record.Record) bool) (shouldContinue bool, err error) {
 	var current record.Record
+	var window scanWindow
 	if f.isPacked() {
 		shouldContinue = true
 		f.table.scanEntries(start, func(entry tableEntry) bool {
 			if entry.address >= end {
 				return false
 			}
+			window.advanceTo(&f.storedFile, entry.offset)
 			_, err = f.decodeRecord(entry.offset, entry.address, &current)
 			shouldContinue = err == nil && visit(&current)
 			return shouldContinue
@@ -172,6 +177,7 @@ func (f *dataFile) scanRecords(start, end record.Address, visit func(*record.Rec
 		return shouldContinue, err
 	}
 	for address, end := max(start, f.start), min(end, f.getEnd()); address < end; {
+		window.advanceTo(&f.storedFile, int64(address-f.start))
 		frameBytes, err := f.decodeRecord(int64(address-f.start), address, &current)
 		if err != nil || !visit(&current) {
 			return false, err

@@ -13,7 +13,7 @@ const (
 	// waits for the disk.
 	minUnwrittenFileCount = 2
 	maxUnwrittenFileCount = 6
-	// A backlog is written this many times Options.StepBytes per sync, so that slow syncs do not cap the throughput.
+	// A backlog is written this many steps per sync, so that it keeps ahead of the jobs.
 	maxFlushStepCount = 8
 )
 
@@ -60,7 +60,7 @@ func (e *Engine) flushStep(limit record.Address, minBytes int64) (hasWritten boo
 		return false, nil
 	}
 	buffer := *file.content.Load()
-	return true, file.appendDurably(&e.directory, buffer[writtenBytes:min(recordBytes, writtenBytes+maxFlushStepCount*int64(e.options.StepBytes))])
+	return true, file.appendDurably(&e.directory, buffer[writtenBytes:min(recordBytes, writtenBytes+maxFlushStepCount*int64(e.getStepBytes()))])
 }
 
 // flushLog makes the log durable up to limit, and completes the sealed files that end at or below it.

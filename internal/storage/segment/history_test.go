@@ -225,7 +225,8 @@ func TestErasureOfManyFilesPacksEachVersionOnce(t *testing.T) {
 func TestPastListReadsNoRecordOfLaterKeys(t *testing.T) {
 	t.Parallel()
 	for version, expectedFormat := range map[clusterversion.Version]string{
-		clusterversion.Previous: "revstore segment\x01", clusterversion.Max: "revstore segment\x02",
+		clusterversion.Previous: "revstore segment\x01", clusterversion.V5: "revstore segment\x02",
+		clusterversion.Max: "revstore segment\x03",
 	} {
 		disk := memfs.New(1)
 		s := newTestStore(t, disk, "/data")
@@ -259,7 +260,7 @@ func TestPastListReadsNoRecordOfLaterKeys(t *testing.T) {
 		}
 		require.Less(t, countReads(), 10)
 		require.NoError(t, s.reopenEngine())
-		require.Equal(t, version == clusterversion.Max, countReads() < 10)
+		require.Equal(t, version >= clusterversion.V5, countReads() < 10)
 		manifest, err := vfs.ReadFile(disk, "/data/MANIFEST")
 		require.NoError(t, err)
 		require.Contains(t, string(manifest), expectedFormat)

@@ -15,8 +15,8 @@ const indexBlockBytes = 256 << 10
 type checkpointKeys struct {
 	index.Snapshot
 	usage keyUsage
-	// hasLifetimes reports that the checkpoint has clusterversion.IndexLifetimes.
-	hasLifetimes bool
+	// These report that the checkpoint has clusterversion.IndexLifetimes and clusterversion.IndexLeases.
+	hasLifetimes, hasLeases bool
 }
 
 // writeIndexFile writes the index as of the persisted checkpoint.
@@ -24,15 +24,21 @@ func (j *job) writeIndexFile() error {
 	e := j.engine
 	keys, usage := e.maintenance.checkpointKeys.Snapshot, e.maintenance.checkpointKeys.usage
 	info := indexFileInfo{Log: e.persisted.Log, BaseRevision: e.persisted.Retention.BaseRevision}
-	info.HasLifetimes = e.maintenance.checkpointKeys.hasLifetimes
+	info.HasLifetimes, info.HasLeases = e.maintenance.checkpointKeys.hasLifetimes, e.maintenance.checkpointKeys.hasLeases
 	file := &storedFile{name: fmt.Sprintf("%016x-%016x%s", info.Log.End, info.BaseRevision, indexSuffix)}
 	j.outputs = append(j.outputs, file)
 
 	encoder := index.BlockEncoder{HasLifetimes: info.HasLifetimes}
-	finishBlock := func() {
+	leases := leaseEncoder{files: j.files, previous: newLeaseCursor(j.files.indexFile, &e.persisted.Index)}
+	addFrame := func(body []byte) {
 		offset := file.sizeBytes.Load() + int64(len(j.pending))
 		info.blockOffsets = append(info.blockOffsets, offset)
-		j.pending = record.AppendFrame(j.pending, uint32(offset), encoder.FinishBlock())
+		j.pending = record.AppendFrame(j.pending, uint32(offset), body)
+	}
+	finishBlock := func() {
+		if addFrame(encoder.FinishBlock()); info.HasLeases {
+			addFrame(leases.finishBlock())
+		}
 	}
 	var keyCount int64
 	var err error
@@ -44,6 +50,11 @@ func (j *job) writeIndexFile() error {
 				return false
 			}
 			head.Address, head.Revision, head.HasLease = version.Address, version.Revision, version.Lease != 0
+		}
+		if info.HasLeases && head.HasLease {
+			if err = leases.addRecord(head.Address); err != nil {
+				return false
+			}
 		}
 		encoder.AddKey(key, head)
 		keyCount++
@@ -76,10 +87,11 @@ func (j *job) writeIndexFile() error {
 // accounts for the keys.
 func (e *Engine) loadIndex(info *indexFileInfo) (*index.Tree, error) {
 	builder := index.Loader{HasLifetimes: info.HasLifetimes}
-	file := e.files.indexFile
+	file, window := e.files.indexFile, scanWindow{}
 	for offset := int64(0); file != nil && offset < file.sizeBytes.Load(); {
+		window.advanceTo(file, offset)
 		body, frameBytes, err := file.readFrameBody(offset, uint32(offset))
-		if err == nil {
+		if isLeaseFrame := info.HasLeases && len(info.blockOffsets)%2 == 1; err == nil && !isLeaseFrame {
 			err = builder.AddBlock(body)
 		}
 		if err != nil {

@@ -204,6 +204,10 @@ func countSetBits(bitmap []byte) (bitCount int) {
 	return bitCount
 }
 
+func (s blockSet) hasBlock(block int) bool {
+	return block >= 0 && block < len(s.marks) && (s.bitmap == nil || s.bitmap[block/8]&(1<<(block%8)) != 0)
+}
+
 // visitBlocks visits the part of each block that is in [start, end), until visit returns false.
 func (s blockSet) visitBlocks(
 	start, end record.Address, isDescending bool, visit func(start, end record.Address) bool,
@@ -214,7 +218,7 @@ func (s blockSet) visitBlocks(
 		if isDescending {
 			block = endBlock - 1 - offset
 		}
-		if s.bitmap != nil && s.bitmap[block/8]&(1<<(block%8)) == 0 {
+		if !s.hasBlock(block) {
 			continue
 		}
 		blockStart, blockEnd := max(start, s.marks[block].address), min(end, s.file.getEnd())

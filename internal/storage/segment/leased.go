@@ -1,8 +1,6 @@
 package segment
 
 import (
-	"slices"
-
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
@@ -14,8 +12,9 @@ const leasedBatchSize = 16 << 10
 // leasedBatch holds leased keys from the index, which lacks their leases.
 type leasedBatch struct {
 	// Key i ends at keyEnds[i] in keys.
-	keys      []byte
-	keyEnds   []int
+	keys    []byte
+	keyEnds []int
+	// An address is zero if the lease is already known from the index file.
 	addresses []record.Address
 	leases    []kv.LeaseID
 	// workers is nil until startLoading.
@@ -23,12 +22,14 @@ type leasedBatch struct {
 }
 
 func (b *leasedBatch) startLoading(r *reader) {
-	b.leases = slices.Grow(b.leases[:0], len(b.addresses))[:len(b.addresses)]
 	b.workers = startWorkers(r.countWorkers(len(b.addresses)), len(b.addresses), func(start, end int) error {
 		var put record.Record
 		for position := start; position < end; position++ {
 			if (position-start)%prefetchGroupSize == 0 {
 				r.files.prefetchRecords(b.addresses[position:min(position+prefetchGroupSize, end)])
+			}
+			if b.addresses[position] == 0 {
+				continue
 			}
 			if err := r.files.readRecord(b.addresses[position], &put); err != nil {
 				return err
@@ -49,14 +50,18 @@ func (b *leasedBatch) visitKeys(visit func(key []byte, lease kv.LeaseID)) error 
 		visit(b.keys[keyStart:b.keyEnds[position]], b.leases[position])
 		keyStart = b.keyEnds[position]
 	}
-	*b = leasedBatch{keys: b.keys[:0], keyEnds: b.keyEnds[:0], addresses: b.addresses[:0], leases: b.leases}
+	*b = leasedBatch{keys: b.keys[:0], keyEnds: b.keyEnds[:0], addresses: b.addresses[:0], leases: b.leases[:0]}
 	return err
 }
 
 // ScanLeasedKeys implements storage.Writer. Workers load one batch while it visits the previous and fills the next.
 func (w *writer) ScanLeasedKeys(visit func(key []byte, lease kv.LeaseID)) error {
-	filling, loading := new(leasedBatch), new(leasedBatch)
-	return w.engine.runRead(func() (err error) {
+	filling, loading, e := new(leasedBatch), new(leasedBatch), w.engine
+	// The writer's set keeps all later ones open.
+	e.mutex.Lock()
+	indexed := newLeaseCursor(e.files.indexFile, &e.persisted.Index)
+	e.mutex.Unlock()
+	return e.runRead(func() (err error) {
 		exchangeBatches := func() error {
 			filling.startLoading(&w.reader)
 			filling, loading = loading, filling
@@ -66,7 +71,14 @@ func (w *writer) ScanLeasedKeys(visit func(key []byte, lease kv.LeaseID)) error 
 			if !head.HasLease {
 				return true
 			}
+			var lease kv.LeaseID
+			if lease, err = indexed.findLease(head.Address); err != nil {
+				return false
+			} else if lease != 0 {
+				head.Address = 0
+			}
 			filling.keys, filling.addresses = append(filling.keys, key...), append(filling.addresses, head.Address)
+			filling.leases = append(filling.leases, lease)
 			if filling.keyEnds = append(filling.keyEnds, len(filling.keys)); len(filling.keyEnds) == leasedBatchSize {
 				err = exchangeBatches()
 			}

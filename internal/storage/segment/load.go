@@ -147,7 +147,7 @@ func (b *loadBatch) appendRecords(w *writer) (keys [][]byte, heads []index.Head,
 			added := &b.records[len(keys)]
 			added.Address, w.log.Header = w.log.End, added.RevisionHeader
 			keys, heads = append(keys, b.versions[len(keys)].Key), append(heads, index.NewHead(added))
-			w.usage.addRecord(added.Kind, added.GetKeyBytes())
+			w.usage.addRecord(added, added.GetKeyBytes())
 			err = w.appendRecord(added)
 		}
 		if err != nil {

@@ -315,7 +315,7 @@ func (l *HistoryLoader) appendEntry(entry *eventEntry, event *changepage.Event) 
 		return err
 	}
 	added.Address = w.log.End
-	w.usage.addRecord(added.Kind, len(event.Key))
+	w.usage.addRecord(added, len(event.Key))
 	return w.appendRecord(added)
 }
 

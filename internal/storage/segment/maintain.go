@@ -52,21 +52,31 @@ func (e *Engine) Maintain() (hasMore bool, err error) {
 		return false, *err
 	}
 	// The log and the job each get a step even if the other fails, because on a full disk the job can free space.
-	hasWritten, flushErr := e.flushStep(math.MaxUint64, int64(e.options.StepBytes))
-	hasWorked, jobErr := e.runJobStep()
+	e.updateStepScale()
+	hasWritten, flushErr := e.flushStep(math.MaxUint64, int64(e.getStepBytes()))
+	set := e.acquireFiles()
+	defer e.releaseFiles(set)
+	hasWorked, jobErr := e.runJobStep(set)
 	if err := errors.Join(flushErr, jobErr); err != nil {
 		return false, fmt.Errorf("maintain storage: %w", err)
 	}
 	if !hasWritten && !hasWorked {
-		e.maintenance.pacer.startPause()
+		e.maintenance.pacer.startPause(set.getActiveFile().getEnd(), int64(e.options.StepBytes))
 	}
 	return hasWritten || hasWorked, nil
 }
 
-func (e *Engine) runJobStep() (hasWorked bool, err error) {
+func (e *Engine) updateStepScale() {
+	e.stepScale.Store(int32(e.maintenance.pacer.getStepScale(e.directory.latency.getLatency())))
+}
+
+func (e *Engine) getStepScale() int { return max(1, int(e.stepScale.Load())) }
+
+// getStepBytes returns what one step of Maintain currently writes and syncs.
+func (e *Engine) getStepBytes() int { return e.getStepScale() * e.options.StepBytes }
+
+func (e *Engine) runJobStep(set *fileSet) (hasWorked bool, err error) {
 	m := &e.maintenance
-	set := e.acquireFiles()
-	defer e.releaseFiles(set)
 	e.prepareSpareBuffer(set.getActiveFile())
 	if m.pacer.isPauseDue {
 		return false, nil
@@ -149,11 +159,11 @@ func (j *job) runWork(work func(*job) error) error {
 // advanceStep accounts for one processed record, and ends the step if enough work is done.
 func (j *job) advanceStep() error {
 	j.recordCount++
-	if len(j.pending) >= j.engine.options.StepBytes {
+	if len(j.pending) >= j.engine.getStepBytes() {
 		if err := j.writePending(); err != nil {
 			return err
 		}
-	} else if j.recordCount < stepRecordCount {
+	} else if j.recordCount < j.engine.getStepScale()*stepRecordCount {
 		return nil
 	}
 	j.recordCount, j.stepCount = 0, j.stepCount+1

@@ -18,9 +18,10 @@ const (
 	manifestName          = "MANIFEST"
 	temporaryManifestName = "MANIFEST.tmp"
 	manifestMagic         = "revstore segment"
-	// A manifest has lifetimesFormatVersion if its index file HasLifetimes, which earlier releases would misread.
+	// The format version names the features of the index file, which earlier releases would misread.
 	initialFormatVersion   = 1
 	lifetimesFormatVersion = 2
+	leasesFormatVersion    = 3
 )
 
 // checkpoint is the state that the writer captures.
@@ -90,6 +91,8 @@ type indexFileInfo struct {
 	BaseRevision kv.Revision
 	// HasLifetimes is index.BlockEncoder.HasLifetimes.
 	HasLifetimes bool `json:",omitempty"`
+	// HasLeases reports that each block of keys is followed by a frame with their leases.
+	HasLeases bool `json:",omitempty"`
 
 	// blockOffsets holds the offset of each frame. It is collected when the file is written or loaded.
 	blockOffsets []int64
@@ -177,7 +180,9 @@ func (d *directory) writeManifest(m *manifest) error {
 		return err
 	}
 	formatVersion := uint64(initialFormatVersion)
-	if m.Index.HasLifetimes {
+	if m.Index.HasLeases {
+		formatVersion = leasesFormatVersion
+	} else if m.Index.HasLifetimes {
 		formatVersion = lifetimesFormatVersion
 	}
 	m.encodedPrefix = record.AppendFrameHeader(nil, 0, m.Metadata, []byte(manifestMagic),
@@ -233,9 +238,9 @@ func decodeManifest(encoded []byte) (*manifest, error) {
 	}
 	decoder := record.NewDecoder(body)
 	magic, version := decoder.ReadBytes(uint64(len(manifestMagic))), decoder.ReadUvarint()
-	if !bytes.Equal(magic, []byte(manifestMagic)) || version < initialFormatVersion || version > lifetimesFormatVersion {
+	if !bytes.Equal(magic, []byte(manifestMagic)) || version < initialFormatVersion || version > leasesFormatVersion {
 		return nil, fmt.Errorf("%s has format %q version %d, expected %q version %d to %d: %w",
-			manifestName, magic, version, manifestMagic, initialFormatVersion, lifetimesFormatVersion,
+			manifestName, magic, version, manifestMagic, initialFormatVersion, leasesFormatVersion,
 			storage.ErrUnknownFormat)
 	}
 	m := new(manifest)

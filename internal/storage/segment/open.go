@@ -27,11 +27,13 @@ func (o Options) Open(fileSystem vfs.FS, path string) (storage.Engine, error) {
 	// The engine and the writer each hold a reference to the first set.
 	e := &Engine{options: o, directory: directory{fileSystem: fileSystem, path: path}, files: &fileSet{referenceCount: 2}}
 	e.writer = writer{reader: reader{engine: e, files: e.files}}
+	e.directory.latency.clock = o.Clock
 	e.hotValues, e.eventValues = newValueCache(o.Memory), newValueCache(o.Memory)
 	if err := catchFault(e.recoverState); err != nil {
 		_ = e.Close()
 		return nil, fmt.Errorf("open storage in %s: %w", path, err)
 	}
+	e.maintenance.pacer.pauseLogEnd = e.log.End
 	if e.canReadInParallel {
 		e.startWarmUp()
 	}
@@ -166,7 +168,7 @@ func (e *Engine) rebuildIndex() (err error) {
 	keys := e.tree.Freeze()
 	e.keys, e.publishedKeys, e.publishedLog, e.publishedUsage = keys, keys, e.log, e.usage
 	e.maintenance.checkpointKeys = &checkpointKeys{
-		Snapshot: keys, usage: e.usage, hasLifetimes: e.persisted.Index.HasLifetimes,
+		Snapshot: keys, usage: e.usage, hasLifetimes: e.persisted.Index.HasLifetimes, hasLeases: e.persisted.Index.HasLeases,
 	}
 	return nil
 }

@@ -17,6 +17,8 @@ const (
 	// lowSpaceDeadPercent replaces maxDeadPercent on a nearly full disk, and is part of the reserve. A fixed size would
 	// make the cost of reclaiming a byte grow with the store.
 	lowSpaceDeadPercent = 5
+	// exhaustedDeadPercent replaces it while the quota refuses puts.
+	exhaustedDeadPercent = 1
 	// Open replays the records after the index file. A new one is written when they exceed 1/replayKeyRatio of the
 	// keys, or replayBytesRatio times the size of the index file and of a log file together.
 	replayKeyRatio   = 4
@@ -130,7 +132,7 @@ func (e *Engine) planDataJob(set *fileSet, space diskSpace) (jobKind, func(*job)
 		// A merge that does not fit would delay the erasure.
 		maxMergedBytes = 0
 	}
-	start, end := schedule.planRewrite(m.Files[:expiredCount], maxMergedBytes, isSpaceLow)
+	start, end := schedule.planRewrite(m.Files[:expiredCount], maxMergedBytes, isSpaceLow, space)
 	var rawStart, rawEnd int
 	if !isSpaceLow && !m.isErasing() {
 		rawStart, rawEnd = m.planRawRewrite(expiredCount, space)
@@ -280,7 +282,7 @@ func (e *Engine) isIndexFileDue(set *fileSet) bool {
 
 // planRewrite returns the interval of files, which belong to the expired prefix, to rewrite as one. It is empty if
 // no rewrite is due. Unless space is low, it leaves the dead records of raw files to planRawRewrite.
-func (s *schedule) planRewrite(files []dataFileInfo, maxMergedBytes int64, isSpaceLow bool) (start, end int) {
+func (s *schedule) planRewrite(files []dataFileInfo, maxMergedBytes int64, isSpaceLow bool, space diskSpace) (start, end int) {
 	var totalBytes, deadBytes int64
 	worst := -1
 	for position := range files {
@@ -295,7 +297,7 @@ func (s *schedule) planRewrite(files []dataFileInfo, maxMergedBytes int64, isSpa
 	}
 	exceedsPercent := func(percent int64) bool { return deadBytes*100 > totalBytes*percent }
 	if exceedsPercent(maxDeadPercent) || exceedsPercent(minDeadPercent) && files[worst].isCheapToRewrite() ||
-		exceedsPercent(lowSpaceDeadPercent) && isSpaceLow {
+		exceedsPercent(lowSpaceDeadPercent) && isSpaceLow || deadBytes > space.getMaxQuotaDeadBytes(totalBytes) {
 		return worst, worst + 1
 	}
 	// Merging only files of similar size, or a small one into its successor, keeps the number of times that a

@@ -165,7 +165,7 @@ func (m *manifest) planRawRewrite(expiredCount int, space diskSpace) (start, end
 	totalBytes := expiredBytes + sumRawWindowBytes(m.Files[expiredCount:], m.Expired.LastHeader.Revision)
 	// Dead records take at most half of the remaining space, as long as the cost of that is bounded.
 	maxDeadBytes := min(totalBytes*maxRawDeadPercent/100, max(space.spareBytes, expiredBytes*lowSpaceDeadPercent/100),
-		max(space.quotaSpareBytes, expiredBytes*maxRawDeadPercent/100))
+		space.getMaxQuotaDeadBytes(expiredBytes))
 	switch {
 	case nearlyDead >= 0:
 		return extendRawBatch(files, nearlyDead, totalBytes/rawBatchDivisor, space, (*dataFileInfo).isNearlyDead)

@@ -184,3 +184,39 @@ func TestCrashDuringExpiryOfEncryptedValuesLosesNothing(t *testing.T) {
 	require.NoError(t, s.finishMaintenance())
 	require.NoError(t, s.compareContent())
 }
+
+func TestDeadRecordsDoNotKeepQuotaExhausted(t *testing.T) {
+	t.Parallel()
+	const keyCount = 1000
+	for name, newValue := range map[string]func(*testStore) []byte{
+		"encrypted":  func(s *testStore) []byte { return s.generateBytes(encryptedValueBytes) },
+		"compressed": func(s *testStore) []byte { return append(s.generateBytes(encryptedValueBytes), make([]byte, 2000)...) },
+	} {
+		s := newTestStore(t, memfs.New(1), "/data")
+		writeKeys := func(stride int) {
+			for number := 0; number < keyCount; number += stride {
+				s.writeKey(formatKey(number), nil)
+				s.writeKey(formatKey(number), newValue(s))
+			}
+			s.SealDeletions()
+			s.retainRevisions(0, false)
+			require.NoError(t, s.finishMaintenance())
+		}
+		for number := range keyCount {
+			s.writeKey(formatKey(number), newValue(s))
+		}
+		s.retainRevisions(0, false)
+		require.NoError(t, s.finishMaintenance())
+		liveBytes := s.GetStats().DiskBytes
+		writeKeys(7)
+		require.Greater(t, s.GetStats().DiskBytes, liveBytes*110/100, name)
+
+		s.SetQuota(liveBytes * 108 / 100)
+		require.NoError(t, s.finishMaintenance())
+		require.Less(t, s.GetStats().DiskBytes, liveBytes*108/100, name)
+		s.SetOutOfSpace(true)
+		require.NoError(t, s.finishMaintenance())
+		require.Less(t, s.GetStats().DiskBytes, liveBytes*108/100*19/20, name)
+		require.NoError(t, s.compareContent())
+	}
+}

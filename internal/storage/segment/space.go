@@ -16,6 +16,8 @@ const (
 	// Beside its key, a tombstone takes up to tombstoneOverheadBytes, and an entry of the index file indexOverheadBytes.
 	tombstoneOverheadBytes = 56
 	indexOverheadBytes     = 24
+	// The lease of a key takes up to indexedLeaseBytes in the index file.
+	indexedLeaseBytes = 16
 	// A job leaves this fraction of Options.FileBytes free, for the log and for other users of the disk.
 	minFreeDivisor = 16
 	// Of the Options.FileBytes that the reserve holds for a job's expansions, this fraction can stay in use after it.
@@ -39,15 +41,23 @@ type keyUsage struct {
 	createdBytes int64
 }
 
-func (u *keyUsage) addRecord(kind record.Kind, keyBytes int) {
-	switch kind {
+func (u *keyUsage) addRecord(added *record.Record, keyBytes int) {
+	switch added.Kind {
 	case record.Create:
 		u.tombstoneBytes += int64(keyBytes + tombstoneOverheadBytes)
-		u.createdBytes += int64(keyBytes + indexOverheadBytes)
+		u.createdBytes += getMaxEntryBytes(keyBytes, added.Lease != 0)
 	case record.Delete:
 		u.tombstoneBytes -= int64(keyBytes + tombstoneOverheadBytes)
 	case record.Update, record.EmptyRevision:
 	}
+}
+
+// getMaxEntryBytes bounds the size of a key in the index file.
+func getMaxEntryBytes(keyBytes int, hasLease bool) int64 {
+	if hasLease {
+		return int64(keyBytes + indexOverheadBytes + indexedLeaseBytes)
+	}
+	return int64(keyBytes + indexOverheadBytes)
 }
 
 // loadedKeys describes the keys that Open has loaded.
@@ -62,7 +72,7 @@ func (k *loadedKeys) addKey(keyBytes int, head index.Head, indexRevision kv.Revi
 		k.usage.tombstoneBytes += int64(keyBytes + tombstoneOverheadBytes)
 	}
 	if head.MembershipRevision > indexRevision {
-		k.usage.createdBytes += int64(keyBytes + indexOverheadBytes)
+		k.usage.createdBytes += getMaxEntryBytes(keyBytes, head.HasLease)
 	} else {
 		k.indexedCount++
 	}
@@ -102,6 +112,9 @@ func (e *Engine) GetStats() storage.Stats {
 // SetQuota implements storage.Engine.
 func (e *Engine) SetQuota(quotaBytes int64) { e.quotaBytes.Store(quotaBytes) }
 
+// SetOutOfSpace implements storage.Engine.
+func (e *Engine) SetOutOfSpace(isOutOfSpace bool) { e.isOutOfSpace.Store(isOutOfSpace) }
+
 // diskSpace is the state of the disk when a job is planned.
 type diskSpace struct {
 	freeBytes int64
@@ -111,15 +124,28 @@ type diskSpace struct {
 	obsoleteBytes int64
 	// quotaSpareBytes is what can be written before the quota is reached. It can be negative.
 	quotaSpareBytes int64
+	// isQuotaExhausted reports that puts are refused, and that the quota may be the reason.
+	isQuotaExhausted bool
+}
+
+// getMaxQuotaDeadBytes returns the dead bytes that the quota allows in expired files of expiredBytes. They take at most
+// half of the remaining space, as long as the cost of that is bounded. No put adds to them while puts are refused.
+func (s diskSpace) getMaxQuotaDeadBytes(expiredBytes int64) int64 {
+	if s.isQuotaExhausted {
+		return expiredBytes * exhaustedDeadPercent / 100
+	}
+	return max(s.quotaSpareBytes, expiredBytes*lowSpaceDeadPercent/100)
 }
 
 func (e *Engine) measureSpace() (diskSpace, error) {
 	freeBytes, err := e.directory.getFreeBytes()
-	stats := e.GetStats()
+	stats, quotaBytes := e.GetStats(), cmp.Or(e.quotaBytes.Load(), math.MaxInt64)
 	return diskSpace{
 		freeBytes: freeBytes, spareBytes: freeBytes - stats.ReserveBytes - e.options.MarginBytes,
 		obsoleteBytes:   stats.ObsoleteBytes,
-		quotaSpareBytes: cmp.Or(e.quotaBytes.Load(), math.MaxInt64) - stats.DiskBytes,
+		quotaSpareBytes: quotaBytes - stats.DiskBytes,
+
+		isQuotaExhausted: e.isOutOfSpace.Load() && stats.DiskBytes > quotaBytes-quotaBytes/storage.HysteresisDivisor,
 	}, err
 }
 

@@ -26,6 +26,7 @@ type directory struct {
 	fileSystem vfs.FS
 	path       string
 	syncError  atomic.Pointer[error]
+	latency    latencyMeter
 }
 
 func (d *directory) getPath(name string) string { return filepath.Join(d.path, name) }
@@ -74,6 +75,8 @@ func (d *directory) writeWholeFile(name string, parts ...[]byte) error {
 			}
 		}
 	}
+	// This sync has little to write.
+	defer d.latency.startSample()()
 	return d.runSync(handle.Sync)
 }
 
@@ -112,6 +115,8 @@ type storedFile struct {
 	// content is a mapping of the file, or the buffer of a log file that is not completely written. If it is nil,
 	// reads use handle.
 	content atomic.Pointer[[]byte]
+	// mapping is nil until content is a mapping.
+	mapping atomic.Pointer[[]byte]
 	unmap   func() error
 	// snapshotCount is the number of snapshots that keep the file open. Engine.mutex guards it.
 	snapshotCount int
@@ -171,6 +176,7 @@ func (f *storedFile) mapContent() {
 		return
 	}
 	f.unmap = unmap
+	f.mapping.Store(&content)
 	f.content.Store(&content)
 	f.closeHandle()
 }
@@ -178,7 +184,11 @@ func (f *storedFile) mapContent() {
 // readFrame returns bytes that start with the unverified frame at offset.
 func (f *storedFile) readFrame(offset int64) ([]byte, error) {
 	if content := f.content.Load(); content != nil {
-		return (*content)[min(offset, int64(len(*content))):], nil
+		data := (*content)[min(offset, int64(len(*content))):]
+		if _, frameBytes := record.MeasureFrame(data); frameBytes >= minReadAheadBytes {
+			f.startReadAhead(offset, offset+int64(frameBytes))
+		}
+		return data, nil
 	}
 	const firstReadBytes = 256
 	remainingBytes := max(f.sizeBytes.Load()-offset, 0)
@@ -207,6 +217,7 @@ func (f *storedFile) readFrameBody(offset int64, seed uint32) (body []byte, fram
 
 // closeFile releases the mapping and the handle. Errors are irrelevant, because whatever counts was synced.
 func (f *storedFile) closeFile() {
+	f.mapping.Store(nil)
 	f.content.Store(nil)
 	if f.unmap != nil {
 		_ = f.unmap()

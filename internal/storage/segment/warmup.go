@@ -1,9 +1,13 @@
 package segment
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
-	// maxWarmUpBytes bounds the warm-up, because a larger store is unlikely to fit the page cache.
+	// maxWarmUpBytes and half of the memory budget bound the warm-up, because older files would evict the newer ones from
+	// the page cache.
 	maxWarmUpBytes  = 8 << 30
 	warmUpReadBytes = 1 << 20
 )
@@ -14,7 +18,7 @@ func (e *Engine) startWarmUp() {
 	set := e.acquireFiles()
 	e.warmUp.Go(func() {
 		defer e.releaseFiles(set)
-		buffer, remainingBytes := make([]byte, warmUpReadBytes), int64(maxWarmUpBytes)
+		buffer, remainingBytes := make([]byte, warmUpReadBytes), min(maxWarmUpBytes, cmp.Or(int64(e.options.Memory)/2, maxWarmUpBytes))
 		for _, file := range slices.Backward(set.files[:len(set.files)-1]) {
 			for offset := int64(0); offset < file.sizeBytes.Load(); offset += warmUpReadBytes {
 				if remainingBytes -= warmUpReadBytes; remainingBytes < 0 || e.isWarmUpStopped.Load() {

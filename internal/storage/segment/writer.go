@@ -113,7 +113,7 @@ func (w *writer) Append(event *kv.Event) error {
 	if err := w.appendRecord(&added); err != nil {
 		return err
 	}
-	w.usage.addRecord(added.Kind, len(current.Key))
+	w.usage.addRecord(&added, len(current.Key))
 	head := index.NewHead(&added)
 	if head.IsLive {
 		head.ValueHash = event.ValueHash
@@ -272,6 +272,13 @@ func (w *writer) SetBaseRevision(revision kv.Revision, erase bool) {
 	}
 }
 
+// SealDeletions implements storage.Writer.
+func (w *writer) SealDeletions() {
+	if active := w.files.getActiveFile(); active.hasDeletion {
+		w.startLogFile(active.dictionary)
+	}
+}
+
 // SetClusterVersion implements storage.Writer.
 func (w *writer) SetClusterVersion(version clusterversion.Version) { w.clusterVersion = version }
 
@@ -309,6 +316,7 @@ func (w *writer) CaptureCheckpoint() (persist func(metadata []byte) error) {
 	captured.Active = activeFileInfo{Start: active.start, Dictionary: dictionaryReference{active.dictionary}}
 	keys := checkpointKeys{Snapshot: e.publishedKeys, usage: e.publishedUsage}
 	keys.hasLifetimes = w.clusterVersion.Has(clusterversion.IndexLifetimes)
+	keys.hasLeases = w.clusterVersion.Has(clusterversion.IndexLeases)
 	return func(metadata []byte) error {
 		captured.Metadata = metadata
 		return e.persistCheckpoint(captured, keys)
