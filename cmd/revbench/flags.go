@@ -22,6 +22,8 @@ func addTargetFlags(flags *pflag.FlagSet, config *target.Config) {
 	flags.IntVar(&config.Local.MemberCount, "nodes", 5, "voting members of the local cluster")
 	flags.BoolVar(&config.Local.TLS, "tls", false, "use mutual TLS in the local cluster")
 	flags.StringArrayVar(&config.Local.ExtraFlags, "server-flag", nil, "flag for every local member, such as --server-flag=--history-retention=5m; repeatable")
+	flags.DurationVar(&config.Local.SyncDelay, "sync-delay", 0, "delay of each sync of a local member; needs strace")
+	flags.DurationVar(&config.PeerRoundTrip, "peer-round-trip", 0, "additional round trip between the local members")
 	flags.StringVar(&config.Local.Directory, "data-dir", "", "parent of the directory of the local cluster and the proxies (default: the temporary directory)")
 	flags.BoolVar(&config.KeepsData, "keep-data", false, "keep the data and logs of the local cluster and the proxies")
 }

@@ -194,6 +194,8 @@ func TestBadInputNamesTheCause(t *testing.T) {
 		"run storm --server no-such-program":                 "no-such-program",
 		"run storm --server no-such-program --nodes 0":       "0 nodes",
 		"run storm --server x --watch-endpoints y":           "need --endpoints",
+		"faults --server x --sync-delay -1s":                 "--sync-delay is -1s",
+		"faults --endpoints a:1 --peer-round-trip 1s":        "need --server",
 		"run storm --server x --cacert y":                    "need --endpoints",
 		"run storm --server x --cert y":                      "need --endpoints",
 		"run storm --server x --key y":                       "need --endpoints",

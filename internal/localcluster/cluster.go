@@ -32,6 +32,8 @@ type Config struct {
 	TLS bool
 	// ExtraFlags are appended to every member's command line, so they override the generated flags.
 	ExtraFlags []string
+	// SyncDelay, if not zero, is added to each fsync and fdatasync of a member. It requires strace on the PATH.
+	SyncDelay time.Duration
 	// Environment holds additional NAME=value variables for every member.
 	Environment []string
 	// GetAdvertisedPeerAddress, if set, is called once per member and returns the host:port under which the other
@@ -142,6 +144,7 @@ func (c *Cluster) appendMember() (*Member, error) {
 			DataDirectory: filepath.Join(c.config.Directory, name),
 			LogPath:       filepath.Join(c.config.Directory, name+".log"),
 			binary:        c.config.Binary,
+			syncDelay:     c.config.SyncDelay,
 			environment:   c.config.Environment,
 		},
 		Index:         index,

@@ -29,6 +29,7 @@ type Server struct {
 	binary      string
 	flags       []string
 	environment []string
+	syncDelay   time.Duration
 
 	mutex    sync.Mutex // Guards the fields below.
 	process  *Process   // Nil before Start, and after Stop or Kill.
@@ -38,6 +39,16 @@ type Server struct {
 // GetFlags returns the server's command line, without the binary.
 func (s *Server) GetFlags() []string { return slices.Clone(s.flags) }
 
+// formatSyncDelayCommand returns the prefix of a command line that adds delay to its syncs. With -D the server keeps the
+// process id, and so receives the signals.
+func formatSyncDelayCommand(delay time.Duration) []string {
+	if delay == 0 {
+		return nil
+	}
+	injection := fmt.Sprintf("inject=fdatasync,fsync:delay_exit=%d", delay.Microseconds())
+	return []string{"strace", "-D", "-f", "--seccomp-bpf", "-o", "/dev/null", "-e", "trace=fdatasync,fsync", "-e", injection}
+}
+
 // Start starts the server with its original command line, followed by extraFlags. It does not wait until the
 // server is ready.
 func (s *Server) Start(extraFlags ...string) error {
@@ -46,12 +57,8 @@ func (s *Server) Start(extraFlags ...string) error {
 	if s.process != nil && s.process.IsRunning() {
 		return fmt.Errorf("start %s: already running with pid %d", s.Name, s.process.GetPID())
 	}
-	process, err := StartProcess(ProcessConfig{
-		Binary:      s.binary,
-		Arguments:   slices.Concat(s.flags, extraFlags),
-		Environment: s.environment,
-		LogPath:     s.LogPath,
-	})
+	command := slices.Concat(formatSyncDelayCommand(s.syncDelay), []string{s.binary}, s.flags, extraFlags)
+	process, err := StartProcess(ProcessConfig{Binary: command[0], Arguments: command[1:], Environment: s.environment, LogPath: s.LogPath})
 	if err != nil {
 		return fmt.Errorf("start %s: %w", s.Name, err)
 	}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -15,6 +16,9 @@ import (
 // PeerNetwork forwards all peer traffic of a local cluster, and holds it back between partitioned
 // members. Like packet loss under TCP, a partition delays bytes and closes silently until it heals.
 type PeerNetwork struct {
+	// delay is added to each direction of each link, with or without a fault.
+	delay time.Duration
+
 	mutex     sync.Mutex
 	unblocked sync.Cond       // On mutex.
 	blocked   map[[2]int]bool // By member indexes: sender, receiver.
@@ -26,8 +30,9 @@ type PeerNetwork struct {
 	hasMembers chan struct{}
 }
 
-func newPeerNetwork() *PeerNetwork {
+func newPeerNetwork(roundTrip time.Duration) *PeerNetwork {
 	n := &PeerNetwork{
+		delay:   roundTrip / 2,
 		blocked: map[[2]int]bool{}, conditions: map[[2]int]linkemu.Config{}, hasMembers: make(chan struct{}),
 	}
 	n.unblocked.L = &n.mutex
@@ -100,12 +105,14 @@ func (n *PeerNetwork) getConditions(getLink func() [2]int) linkemu.Config {
 	hasConditions := len(n.conditions) > 0
 	n.mutex.Unlock()
 	if !hasConditions {
-		return linkemu.Config{}
+		return linkemu.Config{Delay: n.delay}
 	}
 	link := getLink()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.conditions[link]
+	config := n.conditions[link]
+	config.Delay += n.delay
+	return config
 }
 
 func (n *PeerNetwork) waitUntilConnected(getLink func() [2]int) {

@@ -45,6 +45,8 @@ type Config struct {
 	KeepsData     bool // Keep the new directory.
 	RelaysPeers   bool // Create Target.Peers.
 	SamplesStages bool // SampleUsage also reads the metrics of Target.Endpoints.
+	// PeerRoundTrip is added to the round trip between any two local members.
+	PeerRoundTrip time.Duration
 
 	ProxyCount  int    // Proxies through which all measured clients connect.
 	ProxyBinary string // Default: Local.Binary, or revstore on the PATH.
@@ -80,6 +82,8 @@ func Open(ctx context.Context, config Config) (*Target, error) {
 	err := config.validateRoutes()
 	switch {
 	case err != nil:
+	case config.Local.SyncDelay < 0 || config.PeerRoundTrip < 0:
+		err = fmt.Errorf("--sync-delay is %v and --peer-round-trip is %v, expected at least 0", config.Local.SyncDelay, config.PeerRoundTrip)
 	case (config.Local.Binary == "") == (len(config.Endpoints) == 0):
 		err = errors.New("give either --endpoints of a running cluster or a --server program to start")
 	case config.Local.Binary == "":
@@ -101,8 +105,8 @@ func Open(ctx context.Context, config Config) (*Target, error) {
 
 func (t *Target) useEndpoints() (err error) {
 	config := &t.config
-	if config.ReplicaCount > 0 || config.Local.TLS || len(config.Local.ExtraFlags) > 0 {
-		return errors.New("--replicas, --tls and --server-flag need --server")
+	if config.ReplicaCount > 0 || config.Local.TLS || len(config.Local.ExtraFlags) > 0 || config.Local.SyncDelay+config.PeerRoundTrip > 0 {
+		return errors.New("--sync-delay, --peer-round-trip, --replicas, --tls and --server-flag need --server")
 	}
 	usesTLS := config.TLSFiles.CertFile != "" || config.TLSFiles.TrustedCAFile != ""
 	normalize := func(endpoints []string) (normalized []string) {
@@ -142,8 +146,8 @@ func (t *Target) startCluster(ctx context.Context) (err error) {
 		return err
 	}
 	local.Directory, local.Environment = t.directory, localcluster.DivideProcessors(local.MemberCount+t.config.ReplicaCount)
-	if t.config.RelaysPeers {
-		t.Peers = newPeerNetwork()
+	if t.config.RelaysPeers || t.config.PeerRoundTrip > 0 {
+		t.Peers = newPeerNetwork(t.config.PeerRoundTrip)
 		local.GetAdvertisedPeerAddress, t.cleanups = t.Peers.startProxy, append(t.cleanups, t.Peers.close)
 		defer func() { t.Peers.setMembers(t.getMembers()) }()
 	}
