@@ -36,6 +36,8 @@ type Member interface {
 	QueueProposal(caller status.Caller, command []byte, callback func(mvcc.Result, error))
 	// FlushProposals must follow the last QueueProposal of a batch.
 	FlushProposals()
+	// ConfirmLeader is Backend.WaitForReadIndex without the wait for the store.
+	ConfirmLeader(ctx context.Context) error
 	GetUsage() status.Usage
 	// GetQuotaBytes returns the quota in force or, without one, the storage size that would fill the disk.
 	GetQuotaBytes() int64

@@ -136,6 +136,8 @@ func (b *localBackend) Execute(ctx context.Context, command []byte) (mvcc.Result
 
 func (*localBackend) FlushProposals() {}
 
+func (b *localBackend) ConfirmLeader(ctx context.Context) error { return b.WaitForReadIndex(ctx) }
+
 func (*localBackend) SendReadNotice(kv.Revision) {}
 
 func (b *localBackend) QueueProposal(caller status.Caller, command []byte, callback func(mvcc.Result, error)) {

@@ -95,7 +95,7 @@ func (s *service) confirmLeader(ctx context.Context) error {
 		if !s.Backend.GetStatus().IsServing {
 			return errNotServing
 		}
-		return s.Backend.WaitForReadIndex(ctx)
+		return s.Member.ConfirmLeader(ctx)
 	}
 	switch {
 	case s.Proxy != nil:

@@ -44,7 +44,7 @@ type Node struct {
 	// proposerID identifies this process in records and read requests.
 	proposerID uint64
 
-	appendSignal, applySignal, prepareSignal, maintenanceSignal, fetchSignal, logReadSignal, tickSignal signal
+	appendSignal, applySignal, prepareSignal, maintenanceSignal, fetchSignal, logReadSignal, lookaheadSignal, tickSignal signal
 	// stopped is closed when failure is set.
 	stopped chan struct{}
 	// maintenanceMutex keeps a snapshot install apart from the state machine's background work.
@@ -97,6 +97,8 @@ type Node struct {
 	fetch        fetchState
 	ticks        tickState
 	checked      checkedState
+	// lookahead is nil unless apply has delayed an urgent proposal since it was last current.
+	lookahead *lookahead
 	// leadership is nil unless this member leads the current term.
 	leadership *leadership
 }
@@ -125,6 +127,7 @@ func New(config Config) (*Node, error) {
 		maintenanceSignal: make(signal, 1),
 		fetchSignal:       make(signal, 1),
 		logReadSignal:     make(signal, 1),
+		lookaheadSignal:   make(signal, 1),
 		tickSignal:        make(signal, 1),
 		pins:              logPins{installationExpiries: map[uint64]time.Duration{}},
 		stopped:           make(chan struct{}),

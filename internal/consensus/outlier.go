@@ -10,7 +10,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/consensus/outlier"
 )
 
-// Health is what the application knows about this member and its peers. Its fields are those of outlier.Member.
+// Health is what the application knows about this member and its peers. All but the last field are those of outlier.Member.
 type Health struct {
 	HasStarted, IsServing, IsLagging bool
 	// No voter in UnfitIDs is chosen as a successor. If this member is one, it transfers leadership and campaigns only
@@ -18,6 +18,8 @@ type Health struct {
 	UnfitIDs []uint64
 	// ProbedIDs are the other members whose build exchanges probes.
 	ProbedIDs []uint64
+	// MaxWriteIndex, unless it is zero, is the index after which a leader appends only urgent commands and changes.
+	MaxWriteIndex uint64
 }
 
 // SetHealth replaces the last Health.

@@ -31,6 +31,7 @@ func (n *Node) ListWorkers(ctx context.Context) []Worker {
 		{"apply", n.applySignal, 0, n.stepApply, nil},
 		{"fetch", n.fetchSignal, 0, func() bool { return n.stepFetch(ctx) }, nil},
 		{"log read", n.logReadSignal, 0, n.stepLogRead, nil},
+		{"lookahead", n.lookaheadSignal, 0, n.stepLookahead, nil},
 		{"maintenance", n.maintenanceSignal, maintenanceInterval, n.stepMaintenance, nil},
 		{"log maintenance", nil, maintenanceInterval, func() bool { n.stepLogMaintenance(); return false }, nil},
 		{"tick", n.tickSignal, 0, n.stepTick, n.getTickDelay},

@@ -24,8 +24,12 @@ func (n *Node) sequenceRecords() {
 	if sequencer.GetNextChange() != nil && n.sequenceChange() {
 		return
 	}
-	if sequencer.IsEntryDue(n.countPipelineEntries(), n.now-n.leadership.lastEntryTime) {
+	switch {
+	case !sequencer.IsEntryDue(n.countPipelineEntries(), n.now-n.leadership.lastEntryTime):
+	case n.health.MaxWriteIndex == 0 || n.lastIndex < n.health.MaxWriteIndex:
 		sequencer.PackEntry(n.appendRecords)
+	case sequencer.GetUrgentCount() > 0:
+		sequencer.PackUrgentEntry(n.appendRecords)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -45,6 +44,7 @@ type fetchState struct {
 	failedIDs    []uint64
 	isFailing    bool
 	failingSince time.Duration
+	rates        sourceRates
 	// staged is the state of a fetched snapshot. While it is set, Raft gets no input.
 	staged       *State
 	isInstalling bool
@@ -56,6 +56,8 @@ func (n *Node) tickFetch() {
 	}
 	if n.fetch.cancelAttempt != nil && n.shouldReplaceSource() {
 		n.fetch.cancelAttempt(errFetchStalled)
+	} else if n.fetch.cancelAttempt != nil {
+		n.tickSourceRate()
 	}
 }
 
@@ -83,6 +85,7 @@ func (n *Node) stepFetch(ctx context.Context) bool {
 		}
 		if state.sourceID == 0 {
 			state.sourceID = n.chooseSource()
+			n.startRateWindow()
 		}
 		sourceID, minIndex = state.sourceID, state.minIndex
 		if sourceID != 0 {
@@ -108,10 +111,7 @@ func (n *Node) isSnapshotNeeded() bool {
 
 // chooseSource prefers a follower, to keep the load off the leader. It returns zero if no member is available.
 func (n *Node) chooseSource() uint64 {
-	ids := slices.DeleteFunc(n.listPeerIDs(), func(id uint64) bool {
-		return id == n.leaderID || slices.Contains(n.fetch.failedIDs, id) ||
-			!n.contacts.HasHeard(id) || n.getSilence(id) > maxSourceSilence
-	})
+	ids := n.listFollowerSources()
 	if len(ids) == 0 {
 		n.fetch.failedIDs = nil
 		return n.leaderID
@@ -128,6 +128,10 @@ func (n *Node) finishFetch(fetched State, err error) {
 		*state = fetchState{}
 	case errors.Is(err, ErrStateBlocksSnapshot):
 		n.fail(err)
+	case errors.Is(err, errFetchSlow):
+		n.logger.Info("trying another snapshot source", "source", types.ID(state.sourceID).String(), "bytesPerSecond", state.rates.rates[state.sourceID])
+		state.sourceID, state.isFailing = state.rates.fasterID, false
+		n.startRateWindow()
 	case err != nil:
 		state.retryTime = n.now + fetchRetryInterval
 		if !state.isFailing {

@@ -25,6 +25,7 @@ func (n *Node) stepTick() bool {
 		n.ticks = tickState{lastTime: n.now}
 		n.metrics.failedProposals.Add(float64(n.proposals.CheckTimeouts(n.now, n.term, n.isLeaderOverdue())))
 		n.reads.CheckTimeouts(n.now, n.isLeaderOverdue())
+		n.tickLookahead()
 		n.tickCheckpoints()
 		n.tickFetch()
 		n.announceAppliedPosition()

@@ -18,6 +18,10 @@ type LogReader interface {
 func (n *Node) CaptureLog() LogReader {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	return n.captureLog()
+}
+
+func (n *Node) captureLog() LogReader {
 	return newUnsyncedLog(n.config.Log, slices.Concat(n.appends.writing, n.appends.pending.writes))
 }
 

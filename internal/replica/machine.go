@@ -282,6 +282,10 @@ var _ consensus.FetchStallReporter = (*machine)(nil)
 
 func (m *machine) GetFetchStall() time.Duration { return m.fetchStall.GetStall() }
 
+var _ consensus.FetchRateReporter = (*machine)(nil)
+
+func (m *machine) GetFetchProgress() (int64, time.Duration) { return m.fetchStall.GetProgress() }
+
 // handleShortage frees the space that a snapshot lacks, from the damaged data first. It returns ErrStateBlocksSnapshot if
 // the engine's files must be removed.
 func (m *machine) handleShortage(shortage *snapshot.SpaceError, hasState bool) error {

@@ -31,6 +31,7 @@ const (
 type supervisor struct {
 	startup    startupState
 	lag        lagMonitor
+	throttle   writeThrottle
 	link       linkMonitor
 	divergence divergenceMonitor
 	version    versionMonitor
@@ -85,11 +86,13 @@ func (r *Replica) Tick() {
 	view := r.getClusterView()
 	if isReportDue {
 		state.lag.updateLag(view)
+		state.throttle.updateLimit(view, &state.lag, r.config.ElectionTimeout)
 		state.link.updateNeed(view, r.config.MemberID, &state.lag)
 	}
 	r.node.SetHealth(consensus.Health{
 		HasStarted: state.startup.isServing.Load(), IsServing: state.isServing(), IsLagging: state.lag.isLagging.Load(),
 		UnfitIDs: state.lag.listUnfitLeaders(view, r.config.MemberID), ProbedIDs: view.listProbedMembers(r.config.MemberID),
+		MaxWriteIndex: state.throttle.maxIndex,
 	})
 	state.isQuorumStalled.Store(view.isQuorumStalled())
 	r.updateDivergence(view)

@@ -34,6 +34,25 @@ func startBulkLoad(c *cluster, m *member, valueBytes int, interval time.Duration
 	return func() { isStopped = true }
 }
 
+// runBulkScenario runs three members with a log of the real size, on fast disks and links.
+func runBulkScenario(t *testing.T, seedCount uint64, scenario func(c *cluster, members []*member)) {
+	runScenarioSeeds(t, seedCount, 3, func(c *cluster) {
+		c.retainedLogBytes, c.logSegmentBytes = 128<<20, 4<<20
+		scenario(c, restartWithLowLatency(c))
+	})
+}
+
+// restartWithLowLatency applies the settings of c, and returns the members with the leader first.
+func restartWithLowLatency(c *cluster) []*member {
+	c.networkLatency, c.diskLatency, c.retention = 100*time.Microsecond, 100*time.Microsecond, time.Hour
+	for _, m := range c.members {
+		m.kill()
+		m.start()
+	}
+	requireProgress(c, c.members...)
+	return listMembersLeaderFirst(c)
+}
+
 // hasCaughtUp reports whether follower applies within maxLag what leader has applied now.
 func hasCaughtUp(c *cluster, leader, follower *member, maxLag time.Duration) bool {
 	expectedIndex := leader.process.lastStatus.AppliedIndex
@@ -47,16 +66,10 @@ func TestScenarioBacklogShrinksAfterPause(t *testing.T) {
 		{20 * time.Millisecond, 0}, {time.Millisecond, 40 * time.Millisecond}, {20 * time.Millisecond, 40 * time.Millisecond},
 	} {
 		t.Run(fmt.Sprintf("sync=%v,roundTrip=%v", delays.sync, delays.roundTrip), func(t *testing.T) {
-			runScenarioSeeds(t, 2, 3, func(c *cluster) {
-				c.retainedLogBytes, c.logSegmentBytes, c.retention = 128<<20, 4<<20, time.Hour
-				c.networkLatency, c.diskLatency = 100*time.Microsecond, 100*time.Microsecond
-				for _, m := range c.members {
-					m.kill()
-					m.start()
+			runBulkScenario(t, 2, func(c *cluster, members []*member) {
+				for _, m := range members {
 					m.extraDiskLatency, m.link = delays.sync, linkCondition{delay: delays.roundTrip / 2}
 				}
-				requireProgress(c, c.members...)
-				members := listMembersLeaderFirst(c)
 				leader, follower := members[0], members[1]
 				defer startBulkLoad(c, leader, 50_000, 5*time.Millisecond)()
 				follower.pausedUntil = c.now + 1500*time.Millisecond
@@ -78,14 +91,8 @@ func TestScenarioBacklogShrinksAfterPause(t *testing.T) {
 // runRetentionScenario keeps only 32 KiB of log without a pin, and writes 10 KB/s.
 func runRetentionScenario(t *testing.T, scenario func(c *cluster, members []*member)) {
 	runScenarioSeeds(t, 3, 5, func(c *cluster) {
-		c.retainedLogBytes, c.retention = 32<<10, time.Hour
-		c.networkLatency, c.diskLatency = 100*time.Microsecond, 100*time.Microsecond
-		for _, m := range c.members {
-			m.kill()
-			m.start()
-		}
-		requireProgress(c, c.members...)
-		members := listMembersLeaderFirst(c)
+		c.retainedLogBytes = 32 << 10
+		members := restartWithLowLatency(c)
 		defer startBulkLoad(c, members[1], 1000, 100*time.Millisecond)()
 		scenario(c, members)
 	})

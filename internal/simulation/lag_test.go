@@ -94,7 +94,6 @@ func TestScenarioFailedTransferIsRepeatedAfterDelay(t *testing.T) {
 }
 
 func TestScenarioLeaderWaitsForApplyOfMajority(t *testing.T) {
-	t.Skip("expected failure: the leader appends at the rate of its own apply, whatever the backlog of a majority")
 	runSlowScenario(t, make([]int32, 5), func(c *cluster, members []*member) {
 		store := members[0].process.replica.GetStore()
 		stallApply(8*time.Second, members[2:]...)
@@ -103,6 +102,37 @@ func TestScenarioLeaderWaitsForApplyOfMajority(t *testing.T) {
 		c.runFor(2 * time.Second)
 		if revision := store.GetRevision(); revision != expectedRevision {
 			c.reportViolation("revision rose from %d to %d while a majority was 5s behind", expectedRevision, revision)
+		}
+	})
+}
+
+// Both followers apply 20 entries a second, and the load has 40.
+func TestScenarioBulkLoadDoesNotOutrunMajority(t *testing.T) {
+	runBulkScenario(t, 1, func(c *cluster, members []*member) {
+		isSlow := true
+		var delayApply func()
+		delayApply = func() {
+			if isSlow {
+				stallApply(50*time.Millisecond, members[1:]...)
+				c.schedule(time.Millisecond, delayApply)
+			}
+		}
+		delayApply()
+		defer func() { isSlow = false }()
+		defer startBulkLoad(c, members[0], 300_000, 25*time.Millisecond)()
+		if c.runUntil(10*time.Second, func() bool { return !members[1].process.replica.GetStatus().IsServing }) {
+			c.reportViolation("%s, and %s", members[1].describeState(), members[0].describeState())
+		}
+	})
+}
+
+func TestScenarioSlowMinorityDoesNotDelayWrites(t *testing.T) {
+	runScenario(t, 5, func(c *cluster, members []*member) {
+		stallApply(8*time.Second, members[3:]...)
+		c.runFor(4 * time.Second)
+		isAcknowledged := startWrite(c, members[0])
+		if !c.runUntil(time.Second, func() bool { return *isAcknowledged }) {
+			c.reportViolation("a write waits for the apply of a minority")
 		}
 	})
 }

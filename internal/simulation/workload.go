@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -103,7 +104,8 @@ func (w *workload) sendRandomRequest(p *process) {
 func (w *workload) proposeCommand(p *process, command []byte, handleResponse func(any), refuse func()) {
 	c := w.cluster
 	isAnswered := false
-	p.replica.GetConsensus().Propose(command, func(value any, err error) {
+	defer p.replica.GetConsensus().FlushProposals()
+	p.replica.GetConsensus().QueueProposal(getCaller(command), command, len(command), func(value any, err error) {
 		if isAnswered {
 			c.reportViolation("member %d answered a proposal twice", p.member.id)
 		}
@@ -126,6 +128,14 @@ func (w *workload) proposeCommand(p *process, command []byte, handleResponse fun
 			refuse()
 		}
 	})
+}
+
+// getCaller returns a caller for a renewal, which is answered ahead of apply only if it has one, and otherwise nil.
+func getCaller(command []byte) context.Context {
+	if mvcc.IsUrgentCommand(command) {
+		return context.Background()
+	}
+	return nil
 }
 
 // proposeTxn checks that the answer is no older than any answer that was given before the request.

@@ -58,7 +58,7 @@ func (s *httpSource) sendRequest(
 	meter := getStallMeter(ctx)
 	meter.beginWait()
 	response, err := s.client.Do(request)
-	meter.endWait(err == nil)
+	meter.endWait(err == nil, 0)
 	if err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func (d stallDetector) Read(buffer []byte) (int, error) {
 	defer d.timer.Stop()
 	d.meter.beginWait()
 	byteCount, err := d.reader.Read(buffer)
-	d.meter.endWait(byteCount > 0)
+	d.meter.endWait(byteCount > 0, byteCount)
 	return byteCount, err
 }
 

@@ -10,7 +10,10 @@ import (
 type StallMeter struct {
 	mutex     sync.Mutex
 	waitCount int
-	startTime time.Time
+	// startTime is that of the current stall. waitDuration covers the earlier times at which a request waited.
+	startTime     time.Time
+	waitDuration  time.Duration
+	receivedBytes int64
 }
 
 type stallMeterKey struct{}
@@ -37,6 +40,16 @@ func (m *StallMeter) GetStall() time.Duration {
 	return time.Since(m.startTime)
 }
 
+// GetProgress returns the totals of the bytes that have arrived, and of the time for which a request has waited.
+func (m *StallMeter) GetProgress() (receivedBytes int64, waitDuration time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.waitCount == 0 {
+		return m.receivedBytes, m.waitDuration
+	}
+	return m.receivedBytes, m.waitDuration + time.Since(m.startTime)
+}
+
 func (m *StallMeter) beginWait() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -46,11 +59,12 @@ func (m *StallMeter) beginWait() {
 	m.waitCount++
 }
 
-func (m *StallMeter) endWait(hasReceived bool) {
+func (m *StallMeter) endWait(hasReceived bool, bodyBytes int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if hasReceived {
-		m.startTime = time.Now()
-	}
 	m.waitCount--
+	m.receivedBytes += int64(bodyBytes)
+	if now := time.Now(); hasReceived || m.waitCount == 0 {
+		m.waitDuration, m.startTime = m.waitDuration+now.Sub(m.startTime), now
+	}
 }

@@ -49,5 +49,8 @@ func TestStallLastsOnlyWhileNoRequestReceivesBytes(t *testing.T) {
 		requireStallAfter(time.Second, 2*time.Second)
 		require.NoError(t, slowBody.Close())
 		requireStallAfter(time.Second, 0)
+		receivedBytes, waitDuration := meter.GetProgress()
+		require.EqualValues(t, 3, receivedBytes)
+		require.Equal(t, 7*time.Second, waitDuration)
 	})
 }

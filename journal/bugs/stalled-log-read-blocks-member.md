@@ -1,4 +1,4 @@
-# A stalled read of the log blocked the whole member (fixed, with an open remainder)
+# A stalled read of the log blocked the whole member (fixed)
 
 **Found by** an independent model tester (core).
 
@@ -16,6 +16,6 @@
 
 **Rejected.** Stopping the member after a slow read would make a slow disk reopen its leader at every catch-up. Answering a probe with no entry, instead of a placeholder, keeps Raft from pausing, so it would probe after every proposal.
 
-**Open.** A leader still reads an uncached entry under the mutex if it does not know it as committed: after a restart and before its first commit, or with more uncommitted data than the cache holds. A catch-up stream cannot carry these, because Raft must count their acknowledgements. Keeping them in the cache was not tried. `TestRestartedLeaderReadsUncommittedEntriesWithoutMutex` is expected to fail.
+**The remainder, fixed later (K22).** A leader still read an uncached entry under the mutex if it did not know it as committed: after a restart and before its first commit, or with more uncommitted data than the cache holds. A catch-up stream cannot carry these, because Raft must count their acknowledgements. The log now loads the entries above its stored commit index at the start, and never evicts them. Flow control bounds their size. `TestRestartedLeaderReadsUncommittedEntriesWithoutMutex` passes.
 
-Leases survive that case: a renewal is proposed on another goroutine than the one that starts its fallback (`TestFallbackRenewsWhileProposalBlocks` in `internal/api`).
+Leases survive a blocked mutex: a renewal is proposed on another goroutine than the one that starts its fallback (`TestFallbackRenewsWhileProposalBlocks` in `internal/api`).

@@ -120,6 +120,16 @@ func NewQueue(config election.Config, proposerID uint64, memory membudget.Budget
 // GetPendingCount returns the number of proposals from the oldest incomplete one on.
 func (q *Queue) GetPendingCount() int { return len(q.pending) }
 
+// HasUrgentCall reports whether a client's urgent command has been incomplete since startTime.
+func (q *Queue) HasUrgentCall(startTime time.Duration) bool {
+	for index := 0; q.urgentCount > 0 && index < len(q.pending) && q.pending[index].startTime <= startTime; index++ {
+		if pending := &q.pending[index]; pending.IsUrgent && pending.Caller != nil && pending.Kind == logentry.KindCommand {
+			return true
+		}
+	}
+	return false
+}
+
 // AddProposal queues proposed, or returns request.ErrOverloaded without calling its callback.
 func (q *Queue) AddProposal(now time.Duration, proposed Proposal) error {
 	charge, isAdmitted := q.admitProposal(now, &proposed)

@@ -36,6 +36,8 @@ type read struct {
 	joinTime   time.Duration
 	// required is the read index with the term of the leader that confirmed it.
 	required logentry.Position
+	// skipsApply completes the read at its confirmation.
+	skipsApply bool
 }
 
 // Queue shares ReadIndex rounds among reads. A read joins only a round that starts after it arrived, and the answer to
@@ -72,6 +74,15 @@ func (q *Queue) AddRead(now time.Duration, caller status.Caller, callback func(e
 	return nil
 }
 
+// AddConfirmation is AddRead for a caller that does not wait until the read index is applied.
+func (q *Queue) AddConfirmation(now time.Duration, caller status.Caller, callback func(error)) error {
+	err := q.AddRead(now, caller, callback)
+	if err == nil {
+		q.waiting[len(q.waiting)-1].skipsApply = true
+	}
+	return err
+}
+
 // StartRound returns the context of a new round, or nil if none is due.
 func (q *Queue) StartRound(now time.Duration) []byte {
 	if len(q.waiting)+len(q.inRound) == 0 || q.isAwaitingAnswer && !q.canPipelineRound(now) {
@@ -105,7 +116,13 @@ func (q *Queue) ConfirmRound(now time.Duration, term uint64, readState raft.Read
 	if count > 0 {
 		q.answeredRound, q.roundDuration = round, now-q.inRound[count-1].joinTime
 	}
-	q.confirmed = append(q.confirmed, q.inRound[:count]...)
+	for _, pending := range q.inRound[:count] {
+		if pending.skipsApply {
+			pending.callback(nil)
+		} else {
+			q.confirmed = append(q.confirmed, pending)
+		}
+	}
 	q.inRound = slices.Delete(q.inRound, 0, count)
 	if len(q.inRound) == 0 {
 		q.isAwaitingAnswer = false
