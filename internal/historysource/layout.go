@@ -151,7 +151,8 @@ func (l *layout) checkList(stateRevision, lastRevision kv.Revision) error {
 	}
 	for _, branch := range l.branches {
 		leaves := branch.contains(stateRevision) && !branch.contains(lastRevision)
-		enters := branch.contains(lastRevision) && stateRevision >= l.getWindowStart() && last != nil && !last.Contains(stateRevision)
+		enters := branch.contains(lastRevision) && (first != nil || stateRevision >= l.getWindowStart()) &&
+			last != nil && !last.Contains(stateRevision)
 		if l.servesBranches && (leaves || enters) {
 			return status.Errorf(codes.FailedPrecondition, "the archive has %s, so no list of changes joins those and the cluster's",
 				branch.Describe(historypb.FormatTime))

@@ -130,8 +130,13 @@ func (a *app) checkLaterDeletions(ctx context.Context, request kube.Request) err
 	}
 	oldestRevision, startTime := retention.OldestRevision, client.ConvertUnixNanos(retention.OldestCommitUnixNanos)
 	if last := a.archive.periods[len(a.archive.periods)-1]; oldestRevision <= last.LastRevision {
-		// The cluster has skipped the end of that period. Its own history continues at the first time that none covers.
-		oldestRevision, startTime = last.LastRevision, last.EndTime.Add(3*time.Millisecond)
+		// The cluster has skipped the end of that period, and continues at the first time that the period does not cover.
+		startTime = last.EndTime.Add(3 * time.Millisecond)
+		oldestRevision, err = a.archive.Client.GetRevisionAt(ctx, startTime)
+		if gapErr, isGap := errors.AsType[*client.HistoryGapError](err); isGap {
+			oldestRevision = gapErr.Gap.GetRevision()
+		}
+		oldestRevision = max(oldestRevision, last.LastRevision)
 	}
 	err = checkPlan(a.archive.laterStore, oldestRevision, startTime)
 	for _, period := range slices.Backward(a.archive.periods[1:]) {

@@ -23,7 +23,6 @@ import (
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 	"github.com/voskar-cloud/revstore/internal/objectstore"
-	"github.com/voskar-cloud/revstore/test/internal/processtest"
 )
 
 var errInjected = errors.New("injected failure")
@@ -240,22 +239,12 @@ func TestNewRecipientGetsNewBase(t *testing.T) {
 func TestRolledBackClusterGetsNewBase(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
-	member, copyDirectory := f.cluster.GetMembers()[0], t.TempDir()
-	restartAfterCopy := func(source, target string) {
-		require.NoError(t, member.Stop())
-		require.NoError(t, os.RemoveAll(target))
-		require.NoError(t, os.Mkdir(target, 0o700))
-		processtest.CopyDirectory(t, source, target)
-		require.NoError(t, member.Start())
-		require.NoError(t, member.WaitUntilReady(f.ctx))
-		f.useCluster(f.cluster)
-	}
-	restartAfterCopy(member.DataDirectory, copyDirectory)
+	rollBack := f.startRollback()
 	killArchiver := f.startArchiver()
 	archivedRevision := f.putAndWait("rolled back").Newest.Revision
 	killArchiver()
 
-	restartAfterCopy(copyDirectory, member.DataDirectory)
+	rollBack()
 	response, err := f.client.Put(f.ctx, "/other", "")
 	require.NoError(t, err)
 	require.Equal(t, archivedRevision, response.Header.Revision)

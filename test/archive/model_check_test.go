@@ -147,7 +147,7 @@ func (m *model) parseSince(state *modelState, stderr string) int64 {
 	require.NotNil(m, match, stderr)
 	revision, err := strconv.ParseInt(match[1], 10, 64)
 	require.NoError(m, err)
-	require.True(m, revision == state.revision || !m.isReadable(state) && revision > state.revision, stderr)
+	require.True(m, revision == state.revision || state.isCopied || !m.isReadable(state) && revision > state.revision, stderr)
 	return revision
 }
 
@@ -198,7 +198,7 @@ func (m *model) runRewind(mustAnswer bool, arguments ...string) (stderr string, 
 }
 
 func (m *model) checkRestore(state *modelState) {
-	if stderr, isAnswered := m.runRewind(m.isReadable(state), "restore", modelPrefix, "--prefix", "--at", formatModelTime(state)); isAnswered {
+	if stderr, isAnswered := m.runRewind(m.isReadable(state) && m.getHead().descendsFrom(state), "restore", modelPrefix, "--prefix", "--at", formatModelTime(state)); isAnswered {
 		require.Equal(m, state.values, m.getHead().values, stderr)
 	}
 }
@@ -219,7 +219,7 @@ func (m *model) checkRevert(state *modelState) {
 			delete(expected, key)
 		}
 	} else if result.exitCode != 0 && !strings.Contains(result.stderr, "cannot be restored safely") && !result.isAbsence() {
-		m.checkRefusal(result, m.isConnected(state.parent, state))
+		m.checkRefusal(result, m.isConnected(state.parent, state) && head.descendsFrom(state))
 	}
 	require.Equal(m, expected, m.getHead().values, result.stderr)
 }

@@ -179,6 +179,7 @@ func (m *model) migrateFromEtcd() {
 		time.Sleep(pollInterval)
 	}
 	m.writeKeys(source)
+	copyTime := getSeparatedTime()
 	m.writeKeys(source)
 	stopCopy()
 	copier.Wait()
@@ -187,7 +188,14 @@ func (m *model) migrateFromEtcd() {
 	m.recordStates(m.getHead())
 	m.getHead().time = time.Time{}
 	m.waitUntilArchived()
-	m.Log("migrated")
+	for _, state := range m.states {
+		if state.isCopied && !state.time.IsZero() {
+			m.checkGet(state, "--at", formatModelTime(state), false)
+			require.NotZero(m, m.runCommand(m.ctx, m.withArchive("snapshot", "restore", "--at", formatModelTime(state), "--data-dir", m.TempDir())...).exitCode)
+		}
+	}
+	// This time selects a revision in the window, although its error matches that of one before the window.
+	m.requireRevctlError("before the import or cutover", "purge", "--at", copyTime.Format(time.RFC3339Nano), "--yes", "--archive", m.location)
 }
 
 func (m *model) chooseState() *modelState {

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -109,6 +110,39 @@ func (s *Store) CheckBackupRevisions(ctx context.Context, selection kube.Selecti
 		}
 		return err
 	})
+}
+
+// checkRevivedKeys fails for a key that the backup had deleted by the requested revision, and that the cluster has kept
+// because it was restored to an earlier state. The graph would take it for one that existed at that revision.
+func (s *scanner) checkRevivedKeys(ctx context.Context) {
+	revision := s.request.Revision
+	if s.err != nil || s.request.Undelete || s.store.Backup == nil || revision > s.store.backupRevision {
+		return
+	}
+	checkVersion := func(version *mvccpb.KeyValue) error {
+		if version == nil || version.CreateRevision > revision {
+			return nil
+		}
+		source, isRead := s.results[Position{string(version.Key), revision}]
+		if isRead && (source == nil || source.CreateRevision != version.CreateRevision) {
+			return fmt.Errorf("%q was deleted by revision %d, but the cluster has kept it since its restore or recovery; "+
+				`--exclude it, and read its state with "revctl get"`, version.Key, revision)
+		}
+		return nil
+	}
+	for position, version := range s.results {
+		if version != nil && position.Revision > s.store.backupRevision {
+			s.err = cmp.Or(s.err, checkVersion(version.KeyValue))
+		}
+	}
+	var positions []Position
+	for key := range s.history.SelectedKeys {
+		positions = append(positions, s.getLiveVersion(key).Position)
+	}
+	s.err = cmp.Or(s.err, s.store.ReadPositions(ctx, positions,
+		func(_ context.Context, _ int, live *mvccpb.KeyValue, err error) error {
+			return cmp.Or(err, checkVersion(live))
+		}))
 }
 
 type liveVersion struct {

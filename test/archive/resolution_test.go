@@ -1,0 +1,180 @@
+package archive_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/archive"
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/seed"
+	"github.com/voskar-cloud/revstore/test/internal/processtest"
+)
+
+var printedTimePattern = regexp.MustCompile(`\d{4}-\d\d-\d\d \d\d:\d\d:\d\d\.\d{3} [-+]\d\d:\d\d`)
+
+// archiveAfterGap stops the archiver during two writes, which then leave the window.
+func (f *fixture) archiveAfterGap(killArchiver func()) (killNextArchiver func()) {
+	killArchiver()
+	f.putValues("/missed", "1", "/missed", "2")
+	f.purgeWindow(0)
+	killNextArchiver = f.startArchiver()
+	f.putAndWait("after the gap")
+	return killNextArchiver
+}
+
+func TestEveryPrintedTimeIsAccepted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
+	f.putValues("/marker", "before the archive")
+	killArchiver := f.startArchiver()
+	f.waitForStatus(func(archive.Status) bool { return true })
+	f.putAndWait("before the gap")
+	f.archiveAfterGap(killArchiver)()
+	status, _ := f.runRevctl(0, "archive", "status", f.location)
+	rows, notes := f.runRevctl(0, f.withArchive("history", "/", "--prefix")...)
+	for _, printedTime := range printedTimePattern.FindAllString(status+rows+notes, -1) {
+		f.runWithArchive("get", "/marker", "--at", printedTime)
+		f.runWithArchive("history", "/marker", "--since", printedTime, "--until", printedTime)
+		f.runWithArchive("snapshot", "restore", "--at", printedTime, "--data-dir", t.TempDir())
+	}
+}
+
+func TestSinceIncludesRowOfPrintedTime(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
+	f.putValues("/app/a", "a", "/app/b", "b")
+	f.deleteKey("/app/a")
+	f.deleteKey("/app/b")
+	rows, _ := f.runRevctl(0, "history", "/app/a")
+	f.runRevctl(0, "undelete", "/app/", "--prefix", "--since", printedTimePattern.FindString(rows), "--yes")
+	require.Equal(t, []string{"a", "b"}, f.listValues("/app/"))
+}
+
+func TestUndeleteFromBeforeGapIgnoresNoLaterVersion(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
+	f.putValues("/app/password", "retired", "/app/old", "old")
+	killArchiver := f.startArchiver()
+	f.waitForStatus(func(archive.Status) bool { return true })
+	f.deleteKey("/app/old")
+	f.putAndWait("first")
+	killArchiver = f.archiveAfterGap(killArchiver)
+	f.putValues("/app/password", "current", "/app/order", "paid")
+	f.deleteKey("/app/password")
+	f.putAndWait("second")
+	f.archiveAfterGap(killArchiver)
+	f.deleteKey("/app/order")
+	f.purgeWindow(f.putAndWait("third").Newest.Revision)
+
+	undelete := f.withArchive("undelete", "/app/", "--prefix", "--yes")
+	for _, key := range []string{"/app/order", "/app/password"} {
+		_, stderr := f.runRevctl(1, append(undelete, "--since=30d")...)
+		require.Contains(t, stderr, fmt.Sprintf("%q has a version after a gap", key))
+		f.runRevctl(0, append(undelete, "--since", proposalPattern.FindStringSubmatch(stderr)[1])...)
+	}
+	f.runRevctl(0, append(undelete, "--since=30d")...)
+	require.Equal(t, []string{"old", "paid", "current"}, f.listValues("/app/"))
+}
+
+func TestRestoredClusterReachesSkippedWrites(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
+	killArchiver := f.startArchiver()
+	f.putValues("/app/config", "good")
+	restored := f.putAndWait("first").Newest
+	f.deleteKey("/app/config")
+	f.putValues("/app/order", "paid")
+	orderTime := formatNow()
+	f.putAndWait("second")
+	killArchiver()
+	f.restoreCluster(1, "--point", fmt.Sprint(restored.Sequence))
+
+	restore := f.withArchive("restore", "--at", orderTime, "--yes")
+	f.requireRevctlError("has kept it since its restore", append(restore, "/app/", "--prefix")...)
+	_, stderr := f.runRevctl(0, append(restore, "/app/order")...)
+	require.Contains(t, stderr, "which the cluster lacks")
+	require.Equal(t, []string{"good", "paid"}, f.listValues("/app/"))
+}
+
+// startRollback copies the data of the sole member, and returns a function that returns it to that copy.
+func (f *fixture) startRollback() (rollBack func()) {
+	member, copyDirectory := f.cluster.GetMembers()[0], f.TempDir()
+	restartAfterCopy := func(source, target string) {
+		require.NoError(f, member.Stop())
+		require.NoError(f, os.RemoveAll(target))
+		require.NoError(f, os.Mkdir(target, 0o700))
+		processtest.CopyDirectory(f.T, source, target)
+		require.NoError(f, member.Start())
+		require.NoError(f, member.WaitUntilReady(f.ctx))
+		f.useCluster(f.cluster)
+	}
+	restartAfterCopy(member.DataDirectory, copyDirectory)
+	return func() { restartAfterCopy(copyDirectory, member.DataDirectory) }
+}
+
+func TestRollbackBelowWindowIsNeitherContinuedNorRewound(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Config{MemberCount: 1, ExtraFlags: []string{"--history-retention=0"}}, t.TempDir())
+	f.putValues("/shared", "")
+	rollBack, killArchiver := f.startRollback(), f.startArchiver()
+	f.waitForStatus(func(archive.Status) bool { return true })
+	f.putValues("/app/key", "rolled back")
+	archivedTime := formatNow()
+	archivedRevision := f.putAndWait("rolled back").Newest.Revision
+	killArchiver()
+	rollBack()
+	f.putValues("/app/key", "live", "/other", "", "/other", "")
+	restore := f.withArchive("restore", "/app/", "--prefix", "--at", archivedTime, "--yes")
+	f.requireRevctlError("assigned again", restore...)
+
+	// The successor of the archived revision is now the oldest one, and its event is readable.
+	_, err := f.client.Compact(f.ctx, archivedRevision+1)
+	require.NoError(t, err)
+	f.requireRevctlError(`has assigned revision 3 of key "/app/key" again`, restore...)
+	f.startArchiver()
+	status := f.putAndWait("later")
+	require.Len(t, status.Bases, 2)
+	f.restoreCluster(1)
+	require.Equal(t, []string{"live"}, f.listValues("/app/"))
+}
+
+// Founders compare the checksum, and the leases of two points can differ at one revision.
+func TestSeedsOfTwoPointsDiffer(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
+	killArchiver := f.startArchiver()
+	first := f.putAndWait("first").Newest
+	_, err := f.client.Grant(f.ctx, 3600)
+	require.NoError(t, err)
+	second := f.waitForStatus(func(status archive.Status) bool { return status.Newest.Time.After(first.Time) }).Newest
+	killArchiver()
+	checksums := map[string]bool{}
+	for _, at := range []time.Time{first.Time, second.Time} {
+		point, err := f.SelectPoint(f.ctx, second.Sequence, &at)
+		require.NoError(t, err)
+		require.NoError(t, seed.ReadBackup(f.ctx, point, t.TempDir(), func(content seed.Content) error {
+			checksums[string(content.Checksum)] = true
+			return nil
+		}))
+	}
+	require.Len(t, checksums, 2)
+}
+
+func TestClusterRestoredToEarlierPointAcceptsLaterBackup(t *testing.T) {
+	t.Parallel()
+	f, path := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir()), filepath.Join(t.TempDir(), "backup")
+	killArchiver := f.startArchiver()
+	restored := f.putAndWait("restored").Newest
+	killArchiver()
+	f.putValues("/marker", "skipped")
+	f.runRevctl(0, "snapshot", "save", path)
+	f.restoreCluster(1, "--point", fmt.Sprint(restored.Sequence))
+	f.runRevctl(0, "restore", "/marker", "--from-backup", path, "--yes")
+	require.Equal(t, "skipped", f.getMarker())
+}
