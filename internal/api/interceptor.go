@@ -146,7 +146,10 @@ func (i *interceptor) interceptStream(
 		err = i.convertError(info.FullMethod, err)
 	}
 	i.metrics.recordCall(info.FullMethod, err, 0)
-	if info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName {
+	// clientv3 repeats a refused watch in the same way as its renewals.
+	isRefusedWatch := methodPolicies[info.FullMethod].isWatch &&
+		(isRefusal(err) || errors.Is(err, errUnconfirmedDenial) || errors.Is(err, auth.ErrUntrustedProxy))
+	if info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName || isRefusedWatch {
 		moveRenewingClient(grpcserver.GetStream(stream.Context()), err)
 	}
 	if err != nil && info.FullMethod == pb.KV_RangeStream_FullMethodName {

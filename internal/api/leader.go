@@ -5,10 +5,12 @@ import (
 	"errors"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 // superviseUnary is routeUnary, except that a call that requires a leader ends once the leader is lost.
@@ -24,6 +26,9 @@ func (s *service) superviseUnary(ctx context.Context, method string, request any
 	switch {
 	case err == nil || !errors.Is(context.Cause(ctx), rpctypes.ErrGRPCNoLeader):
 		return response, err
+	case method == pb.Auth_Authenticate_FullMethodName:
+		// A login has the metadata of the stream that follows it, which the no-leader error would end.
+		return nil, status.ErrWriteNotSent
 	case isReadRequest(request):
 		return nil, rpctypes.ErrGRPCNoLeader
 	default:

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -10,12 +11,14 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 )
 
 // nameLookupTimeout bounds each DNS query.
@@ -27,6 +30,8 @@ type tlsReloader struct {
 	settings    TLSSettings
 	logger      *slog.Logger
 	connections connectionSet
+	// signerSlots belongs to the limitedSigner of the server certificate.
+	signerSlots *semaphore.Weighted
 
 	mutex sync.Mutex // Guards the fields below.
 	// contents holds the certificates, keys and authority as last read; config is from the last valid such set.
@@ -38,7 +43,7 @@ type tlsReloader struct {
 }
 
 func newTLSReloader(settings TLSSettings, logger *slog.Logger) (*tlsReloader, error) {
-	reloader := &tlsReloader{settings: settings, logger: logger}
+	reloader := &tlsReloader{settings: settings, logger: logger, signerSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))}
 	_, err := reloader.reloadFiles()
 	if err != nil || settings.CRLFile == "" {
 		return reloader, err
@@ -211,6 +216,9 @@ func (r *tlsReloader) loadConfig() error {
 	// etcd's callbacks would fail every handshake between the replacement of a certificate and that of its key.
 	config.GetCertificate, config.Certificates = nil, []tls.Certificate{*serverCertificate}
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return dialCertificate, nil }
+	if key, isRSA := serverCertificate.PrivateKey.(*rsa.PrivateKey); isRSA {
+		config.Certificates[0].PrivateKey = limitedSigner{key, r.signerSlots}
+	}
 	// A resumed session would outlive a change of the authority, and each record costs a system call.
 	config.SessionTicketsDisabled, config.DynamicRecordSizingDisabled = true, true
 	r.config, r.dialCertificate = config, dialCertificate
