@@ -90,8 +90,9 @@ func (o *connectionOptions) loadCertificates() (err error) {
 func (o *connectionOptions) dialEndpoints(ctx context.Context, endpoints []string) (*client.Client, *pb.StatusResponse, error) {
 	connection, err := client.New(clientv3.Config{
 		Endpoints: endpoints, TLS: o.tlsConfig, Logger: zap.NewNop(),
-		DialOptions: append((&upstream.TokenSource{Login: o.login}).BuildDialOptions(),
-			grpc.WithChainUnaryInterceptor(o.recordDenial)),
+		DialOptions: slices.Concat((&upstream.TokenSource{Login: o.login}).BuildDialOptions(),
+			upstream.BuildReconnectOptions(endpoints, o.tls, o.tlsConfig),
+			[]grpc.DialOption{grpc.WithChainUnaryInterceptor(o.recordDenial)}),
 		DialKeepAliveTime: pingInterval, DialKeepAliveTimeout: pingInterval,
 	})
 	if err != nil {

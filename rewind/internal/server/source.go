@@ -19,6 +19,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/scan"
 	"github.com/voskar-cloud/revstore/internal/objectstore"
+	"github.com/voskar-cloud/revstore/internal/upstream"
 	"github.com/voskar-cloud/revstore/rewind/internal/view"
 )
 
@@ -66,6 +67,7 @@ func (o *sourceOptions) openSource(ctx context.Context) (source *view.Source, er
 			return nil, fmt.Errorf("load --cacert, --cert and --key: %w", err)
 		}
 	}
+	config.DialOptions = upstream.BuildReconnectOptions(o.endpoints, o.tls, config.TLS)
 	live, err := client.New(config)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,25 @@
+# The archive trusted its S3 server
+
+**Found by** independent model testers (OP1), with servers on loopback.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| With unsorted lists, a restore took point 1 for the newest and exited with 0 | The first listed key was the newest, unchecked | Each page must ascend. The archiver probes the order, and a reader confirms by a GET that the next point is absent | `TestListIsCompleteOrRefused`, `TestServerWithWrongListsIsRefused` |
+| A maintenance page with status 200 counted as an upload | minio-go accepts any success, and derives `NoSuchKey` from any 404 | `checkedTransport` requires S3's form. An upload whose ETag is not its MD5 is read back | `TestTransientFaultIsRepeatedAndThenReported`, `TestUploadIsConfirmedUnlessItsETagMatches` |
+| One reset or 3 s of SlowDown ended a restore. A silent connection blocked it for 68 minutes | No retry after the headers, and only a total deadline | Each request is repeated for a minute, and fails after 15 s without progress | `TestResetAtAnyByteIsRepeated`, `TestStalledResponseIsRepeated`, `TestArchiveOnUnreliableServerRestores` |
+| At 800 KB/s, no base of 120 MB was ever stored | Four parts of 16 MiB ended together, so the backup was not read for 80 s, and the member aborted it | Parts start at 512 KiB and aim at 2 s each. After a failed base their limit is a quarter. That base now takes under 171 s | `TestPartsOfSlowLinkEndBeforeMemberAbortsBackup` |
+
+Four more, from reading the code:
+
+- A store that lost a confirmed object broke every point up to the next base, unnoticed. The archiver now lists its new objects after each 30 intervals, and starts a base if one is missing (`TestLostObjectIsFollowedByBase`). It does not check the points of an earlier process.
+- After a 412, a damaged response for the manifest counted as another archiver's, and the files of the own manifest were deleted. It must now have a valid checksum.
+- minio-go's chain discarded the error of a credentials file, and continued with the instance role (`TestFailedCredentialSourceIsNotSkipped`).
+- A purge left the `revctl-*.part` files of an archiver that was killed on NFS (`TestPurgeDeletesPartialFiles`).
+
+**Rejected.** Requiring only an ETag: a static page has one. Requiring the MD5: a bucket with a managed key has other ETags.
+Spooling the backup to a file: that puts unencrypted Secrets on the archiver's disk.
+
+PUTs are repeated too, against the review's advice. A 412 after a repetition still reaches the caller as `fs.ErrExist`, as it did after minio-go's own attempts.
+
+**Cost.** One more GET to find the newest point, one more request at the end of a list, two lists for each 30 intervals, and a GET for each upload to a
+bucket with a managed key. A wrong endpoint takes a minute to fail, with a note at once. None was timed.
