@@ -6,7 +6,9 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"io"
+	"maps"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -126,11 +128,12 @@ func (r HelmRelease) FindScope(record *Object) HelmScope {
 
 // HelmWrite is one write of a record.
 type HelmWrite struct {
+	Key      string
 	Revision int64
 	Number   uint64
 	// Record is nil for a deletion.
-	Record     *Object
-	IsRestored bool
+	Record                 *Object
+	IsRestored, IsCreation bool
 }
 
 // HelmOperation is one install, upgrade, rollback or uninstall.
@@ -149,32 +152,86 @@ var helmVerbs = map[string]string{
 	"uninstalling": "uninstall",
 }
 
-// FindHelmOperations returns the operations that began in writes. Both are ordered oldest first. Helm gives a record a
-// transient status before it writes any object, and replaces that status last.
+const helmSuperseded = "superseded"
+
+// HelmStatuses holds the status of each record under its Helm revision.
+type HelmStatuses map[uint64]string
+
+// SetRecord sets the status of number to that of record, or removes it if record is nil.
+func (s HelmStatuses) SetRecord(number uint64, record *Object) {
+	if s[number] = GetHelmStatus(record); record == nil {
+		delete(s, number)
+	}
+}
+
+// GetNewestNumber returns the highest Helm revision, or zero.
+func (s HelmStatuses) GetNewestNumber() (newest uint64) {
+	for number := range s {
+		newest = max(newest, number)
+	}
+	return newest
+}
+
+// IsSettled reports whether Helm can leave these records between two commands.
+func (s HelmStatuses) IsSettled() bool {
+	status := s[s.GetNewestNumber()]
+	return helmVerbs[status] == "" && status != helmSuperseded
+}
+
+// FindHelmOperations returns the operations that began in writes. Both are ordered oldest first. Helm gives the newest
+// record a transient status before it writes any object, and replaces that status after the last. Just before, it can
+// supersede or prune the preceding record, and just after, it can supersede earlier ones.
 func FindHelmOperations(writes []HelmWrite) (operations []HelmOperation) {
-	var pending *HelmOperation
+	var last *HelmOperation
+	// changes are the writes that have changed a status since the end of last.
+	var changes []HelmWrite
+	statuses := HelmStatuses{}
 	for _, write := range writes {
-		var verb string
-		if !write.IsRestored {
-			verb = helmVerbs[GetHelmStatus(write.Record)]
+		status, isPending := GetHelmStatus(write.Record), last != nil && last.LastRevision == 0
+		// "helm test" and the rotation of an encryption key write records too.
+		if status == statuses[write.Number] && !write.IsRestored && !write.IsCreation {
+			continue
+		}
+		// Helm creates the newest record, so higher ones were lost without a deletion, as in a gap of an archive.
+		if write.IsCreation && !write.IsRestored {
+			maps.DeleteFunc(statuses, func(number uint64, _ string) bool { return number > write.Number })
+		}
+		statuses.SetRecord(write.Number, write.Record)
+		verb := helmVerbs[status]
+		if write.IsRestored || write.Number < statuses.GetNewestNumber() {
+			verb = ""
 		}
 		switch {
-		case pending == nil:
-		case verb == pending.Verb && write.Number == pending.Number:
-			continue
-		case verb != "" || write.IsRestored:
-			pending.LastRevision, pending = write.Revision-1, nil
-		case write.Number == pending.Number:
-			pending.HasFailed = GetHelmStatus(write.Record) == "failed"
-			pending.LastRevision, pending = write.Revision, nil
+		case isPending && (verb != "" || write.IsRestored || write.Number > last.Number):
+			last.LastRevision = write.Revision - 1
+		case isPending && write.Number == last.Number:
+			last.LastRevision, last.HasFailed = write.Revision, status == "failed"
+		case isPending:
+		case last != nil && len(changes) == 0 && status == helmSuperseded && write.Number < last.Number && !write.IsRestored:
+			last.LastRevision = write.Revision
+		case verb == "":
+			changes = append(changes, write)
 		}
 		if verb != "" {
 			operations = append(operations,
-				HelmOperation{Verb: verb, Number: write.Number, FirstRevision: write.Revision})
-			pending = &operations[len(operations)-1]
+				HelmOperation{Verb: verb, Number: write.Number, FirstRevision: findFirstRevision(write, changes)})
+			last, changes = &operations[len(operations)-1], nil
 		}
 	}
 	return operations
+}
+
+// findFirstRevision returns the first revision of the operation that has given its record a transient status in start.
+// Helm derives the number of that record from the preceding one, so the operation has superseded or pruned that.
+func findFirstRevision(start HelmWrite, earlierChanges []HelmWrite) int64 {
+	for _, change := range slices.Backward(earlierChanges) {
+		if change.IsRestored || change.Record != nil && GetHelmStatus(change.Record) != helmSuperseded {
+			break
+		} else if change.Number+1 == start.Number && helmVerbs[GetHelmStatus(start.Record)] != "uninstall" {
+			return change.Revision
+		}
+	}
+	return start.Revision
 }
 
 // Overlaps reports whether the operation has begun by lastRevision, and has not ended before firstRevision.

@@ -29,8 +29,14 @@ func TestFindHelmOperations(t *testing.T) {
 			"[{install 1 10 20 false} {uninstall 1 30 40 false}]",
 		"2 pending-upgrade, 3 pending-rollback, 1 superseded": "" +
 			"[{upgrade 2 10 19 false} {rollback 3 20 0 false}]",
-		"2 pending-upgrade, 2 restored, 2 absent": "[{upgrade 2 10 19 false}]",
-		"2 pending-upgrade, 2 failed":             "[{upgrade 2 10 20 true}]",
+		"1 uninstalled, 1 superseded, 2 pending-install, 2 deployed":        "[{install 2 20 40 false}]",
+		"1 deployed, 2 failed, 2 uninstalling, 2 uninstalled, 1 superseded": "[{uninstall 2 30 50 false}]",
+		"1 deployed, 2 failed, 2 absent, 3 pending-upgrade, 3 deployed":     "[{upgrade 3 30 50 false}]",
+		"1 superseded, 2 deployed, 1 absent, 3 pending-upgrade, 3 deployed": "[{upgrade 3 40 50 false}]",
+		"2 pending-upgrade, 3 deployed, 2 pending-upgrade":                  "[{upgrade 2 10 19 false}]",
+		"3 deployed, 2 pending-upgrade":                                     "[]",
+		"2 pending-upgrade, 2 restored, 2 absent":                           "[{upgrade 2 10 19 false}]",
+		"2 pending-upgrade, 2 failed":                                       "[{upgrade 2 10 20 true}]",
 	} {
 		var writes []kube.HelmWrite
 		for index, text := range strings.Split(history, ", ") {

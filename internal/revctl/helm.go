@@ -5,13 +5,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/apply"
+	"github.com/voskar-cloud/revstore/internal/kube/plan"
+	"github.com/voskar-cloud/revstore/internal/kube/scan"
 )
 
 // resolveHelmRelease selects the objects and records of the release in flags.
@@ -29,8 +35,8 @@ func (a *app) resolveHelmRelease(ctx context.Context, flags targetFlags, argumen
 	}
 	selected := &target{
 		Selection: kube.SelectNamespace(a.store.Prefix, release.Namespace), filter: kube.Filter{Release: &release},
-		arguments:      []string{"--helm-release", release.Name, "-n", release.Namespace},
-		helmOperations: kube.FindHelmOperations(writes),
+		arguments:  []string{"--helm-release", release.Name, "-n", release.Namespace},
+		helmWrites: writes, helmOperations: kube.FindHelmOperations(writes),
 	}
 	// A narrower selection lets the server filter the keys of all other writes.
 	scope, isChecked := kube.HelmScopeNamespace, map[string]bool{}
@@ -55,8 +61,9 @@ func (a *app) listHelmWrites(ctx context.Context, release kube.HelmRelease) (wri
 			}
 			key := string(version.GetKey())
 			write := kube.HelmWrite{
-				Revision: version.GetRevision(), Number: release.GetRecordNumber(kube.ParseKey(a.store.Prefix, key)),
+				Key: key, Revision: version.GetRevision(), Number: release.GetRecordNumber(kube.ParseKey(a.store.Prefix, key)),
 				IsRestored: version.GetRestoredFrom() != 0,
+				IsCreation: version.GetOperation() == historypb.Operation_OPERATION_CREATE && !version.GetPredatesWindow(),
 			}
 			if write.Number == 0 {
 				continue
@@ -130,6 +137,79 @@ func refuseRollbackOfFailure(selected *target, operations []kube.HelmOperation) 
 		"revisions:\n  revctl revert %[2]d..%[3]d %[4]s  undoes both\n"+
 		"  revctl revert %[3]d %[4]s  undoes the rollback, and so deploys the failed release again",
 		upgrade.Number, upgrade.FirstRevision, rollback.FirstRevision, selected)
+}
+
+// checkHelmRecords fails unless the records after planned are those of the restored revision, apart from pruned older
+// ones, and Helm can continue from them. The order of Helm's writes only selects that revision.
+func (a *app) checkHelmRecords(ctx context.Context, selected *target, options restoreOptions, planned *apply.Plan) error {
+	release, request, writes := selected.filter.Release, options.request, planned.ListSteps(kube.Action.IsWrite)
+	isUndone := func(operation kube.HelmOperation) bool {
+		return operation.Overlaps(request.Revision+1, cmp.Or(request.LastReverted, math.MaxInt64))
+	}
+	isRecord := func(step *plan.Step) bool { return selected.filter.IsRecord(step.Ref) }
+	isRefusal := func(action kube.Action) bool { return action == kube.ActionConflict || isChoice(action) }
+	if len(writes) == 0 || len(planned.ListSteps(isRefusal)) > 0 ||
+		!slices.ContainsFunc(selected.helmOperations, isUndone) && !slices.ContainsFunc(writes, isRecord) {
+		return nil
+	}
+	actual, expected := kube.HelmStatuses{}, kube.HelmStatuses{}
+	var positions []scan.Position
+	var lastRevision int64
+	for _, prefix := range release.ListRecordPrefixes(a.store.Prefix) {
+		err := a.store.ScanPrefix(ctx, prefix.GetKey(), func(record *mvccpb.KeyValue) {
+			if number := release.GetRecordNumber(kube.ParseKey(a.store.Prefix, string(record.Key))); number != 0 {
+				actual.SetRecord(number, a.store.NewEntry(ctx, record).Object)
+				positions = append(positions, scan.Position{Key: string(record.Key), Revision: request.Revision})
+				lastRevision = max(lastRevision, record.ModRevision)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, step := range writes {
+		if isRecord(step) {
+			actual.SetRecord(release.GetRecordNumber(step.Ref), step.Source.GetObject())
+		}
+	}
+	for _, write := range selected.helmWrites {
+		positions = append(positions, scan.Position{Key: write.Key, Revision: request.Revision})
+		lastRevision = max(lastRevision, write.Revision)
+	}
+	slices.SortFunc(positions, func(a, b scan.Position) int { return cmp.Compare(a.Key, b.Key) })
+	positions = slices.Compact(positions)
+	records := make([]*kube.Object, len(positions))
+	err := a.store.ReadPositions(ctx, positions,
+		func(ctx context.Context, index int, record *mvccpb.KeyValue, err error) error {
+			records[index] = a.store.NewEntry(ctx, record).GetObject()
+			return err
+		})
+	if err != nil {
+		return err
+	}
+	for index, record := range records {
+		if record != nil {
+			expected.SetRecord(release.GetRecordNumber(kube.ParseKey(a.store.Prefix, positions[index].Key)), record)
+		}
+	}
+	newest := expected.GetNewestNumber()
+	maps.DeleteFunc(expected, func(number uint64, _ string) bool { return number < newest && actual[number] == "" })
+	if !maps.Equal(actual, expected) {
+		return fmt.Errorf("the release has been changed again, or a record is excluded, so Helm's records would not "+
+			"describe the objects; \"revctl revert %d..%d %s\" also undoes the later operations",
+			request.Revision+1, max(lastRevision, request.LastReverted), selected)
+	}
+	if actual.IsSettled() {
+		return nil
+	}
+	err = fmt.Errorf("Helm revision %d would be %s, from which Helm cannot continue", newest, actual[newest]) //nolint:staticcheck // Helm is a name.
+	for _, operation := range slices.Backward(selected.helmOperations) {
+		if operation.FirstRevision <= request.Revision {
+			return fmt.Errorf("%w; \"revctl revert %d..%d %s\" also undoes that %s", err, operation.FirstRevision,
+				max(lastRevision, request.LastReverted), selected, operation.Verb)
+		}
+	}
+	return err
 }
 
 // explainHelmSteps adds the remedy to a record's conflict, and warns if a revert writes a release without its records.

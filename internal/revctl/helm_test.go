@@ -103,3 +103,44 @@ func TestRestoreBeforeCreationOfNamespaceSuggestsNoPrune(t *testing.T) {
 	require.Contains(t, term.executeCommand(nil, "restore namespace/shop --revision 1").stdout,
 		`"revctl history" shows when it existed`)
 }
+
+func TestRevertIsRefusedBelowLaterOperation(t *testing.T) {
+	term, revision := startUpgrade(t)
+	term.putHelmRecord(2, "failed", "")
+	term.putHelmRecord(3, "pending-upgrade", "")
+	lastRevision := term.putHelmRecord(3, "failed", "")
+	revisions := fmt.Sprint(revision, "..", lastRevision)
+	term.requireFailure("revctl revert "+revisions+" --helm-release web -n shop", revertRelease+"%d", revision)
+	term.requireFailure("a record is excluded", revertRelease+"%s --exclude secret/sh.helm.release.v1.web.v3", revisions)
+	term.requireSuccess(revertRelease+"%s", revisions)
+	require.Len(t, term.listValues("/registry/secrets/"), 1)
+}
+
+func TestRewindLeavesNoPendingRecord(t *testing.T) {
+	term, revision := startUpgrade(t)
+	uninstallRevision := term.putHelmRecord(2, "uninstalling", "")
+	term.deletePrefix("/registry/configmaps/")
+	term.deletePrefix("/registry/secrets/")
+	expectedText := fmt.Sprintf(`pending-upgrade, from which Helm cannot continue; "revctl revert %d..`, revision)
+	term.requireFailure(expectedText, revertRelease)
+	term.requireFailure(expectedText, "restore --helm-release web -n shop --yes --revision %d", uninstallRevision-1)
+	term.requireSuccess(revertRelease+"%d..%d", revision, uninstallRevision)
+	require.Contains(t, term.requireSuccess("get cm/settings -n shop"), "version: good")
+}
+
+func TestExpiredPendingRecordIsNoOperation(t *testing.T) {
+	term, _ := startUpgrade(t)
+	term.putHelmRecord(3, "pending-rollback", "")
+	term.putReleaseConfigMap("settings", "good", "")
+	term.putHelmRecord(1, "superseded", "")
+	revision := term.putHelmRecord(3, "deployed", "")
+	term.requireSuccess("purge --all --yes")
+	term.putValue("unrelated", "")
+	term.putHelmRecord(4, "pending-upgrade", "")
+	term.putReleaseConfigMap("settings", "bad", "")
+	term.putHelmRecord(4, "failed", "")
+	term.putHelmRecord(2, "pending-upgrade", "") // As in the rotation of an encryption key.
+	for _, command := range []string{fmt.Sprint("restore --revision ", revision), "revert"} {
+		require.Contains(t, term.requireSuccess("%s --helm-release web -n shop --dry-run", command), "1 update, 1 delete")
+	}
+}

@@ -163,6 +163,9 @@ func (a *app) runRestore(ctx context.Context, options restoreOptions, arguments 
 	if err == nil {
 		a.explainHelmSteps(selected, options, plan)
 	}
+	if err == nil && selected.filter.Release != nil {
+		err = a.checkHelmRecords(ctx, selected, options, plan)
+	}
 	switch {
 	case errors.Is(err, apply.ErrNoObjects) && selected.isRawKey:
 		return a.restoreBytes(ctx, selected, options, window.Revision)

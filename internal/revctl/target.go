@@ -59,7 +59,8 @@ type target struct {
 	ref      kube.Ref
 	// arguments select the target again on a command line, and scopeArguments select it without the filter.
 	arguments, scopeArguments []string
-	// helmOperations are those of filter.Release in the window.
+	// helmWrites and helmOperations are those of filter.Release in the window.
+	helmWrites     []kube.HelmWrite
 	helmOperations []kube.HelmOperation
 }
 
