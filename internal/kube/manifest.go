@@ -48,6 +48,13 @@ func (o *Object) BuildManifest(ref Ref) (map[string]any, error) {
 	return content, nil
 }
 
+// HasEqualManifest reports whether two objects at ref have the same result of BuildManifest.
+func HasEqualManifest(ref Ref, first, second *Object) bool {
+	firstManifest, firstErr := first.BuildManifest(ref)
+	secondManifest, secondErr := second.BuildManifest(ref)
+	return firstErr == nil && secondErr == nil && reflect.DeepEqual(firstManifest, secondManifest)
+}
+
 // IsDefaultManifest reports whether manifest, a result of BuildManifest, is what a controller creates in each
 // Namespace.
 func IsDefaultManifest(ref Ref, manifest map[string]any) bool {

@@ -35,7 +35,8 @@ func TestKubectlRewind(t *testing.T) {
 		"Escalation": testPluginEscalation, "Interruption": testPluginInterruption, "Mutation": testPluginMutation,
 		"UndoWithoutList": testPluginUndoWithoutList, "PruneOfOwnPermission": testPluginPruneOfOwnPermission,
 		"LeftObject": testPluginLeftObject, "ServerSideApply": testPluginServerSideApply,
-		"LargeRequests": testPluginLargeRequests,
+		"LargeRequests": testPluginLargeRequests, "RepeatedJob": testPluginRepeatedJob,
+		"UnservedVersion": testPluginUnservedVersion,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

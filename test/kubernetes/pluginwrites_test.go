@@ -106,3 +106,35 @@ kubectl create --raw ` + queryPath + `Range -f - | grep -o '"value"' | wc -l`)
 	user.requireFailure("REVISION="+admin.getRevision()+"\nkubectl create -f - --raw "+queryPath+
 		"CheckDependencies <<EOF\n"+`{"writes": [`+strings.Join(writes, ",")+"]}\nEOF", "name fewer objects")
 }
+
+func testPluginRepeatedJob(plane *aggregatedPlane, admin *operator) {
+	user := plane.newUser(admin, "editor", "edit", historyRole)
+	user.applyManifest(`{apiVersion: batch/v1, kind: Job, metadata: {name: report}, spec: {suspend: true,
+  template: {spec: {restartPolicy: Never, containers: [{name: web, image: web}]}}}}`)
+	restore := "kubectl rewind restore jobs --yes --wait 0 --revision " + admin.getRevision()
+	user.runScript("kubectl delete job/report && " + restore)
+	require.Contains(user.t, user.runScript(restore), "Nothing to restore")
+}
+
+// testPluginUnservedVersion creates, updates and deletes objects that are stored in a version that is not served.
+func testPluginUnservedVersion(plane *aggregatedPlane, admin *operator) {
+	admin.applyManifest(`{apiVersion: apiextensions.k8s.io/v1, kind: CustomResourceDefinition,
+  metadata: {name: gizmos.example.com},
+  spec: {group: example.com, scope: Namespaced, names: {kind: Gizmo, plural: gizmos}, versions: [
+    {name: v1beta1, served: false, storage: true, schema: {openAPIV3Schema: {type: object}}},
+    {name: v1, served: true, storage: false, schema: {openAPIV3Schema: {type: object}}}]}}`)
+	admin.waitForOutput("kubectl get gizmos -A -o name", "")
+	admin.runScript("kubectl create clusterrole gizmos --verb='*' --resource=gizmos.example.com")
+	user := plane.newUser(admin, "editor", "gizmos", historyRole)
+	createGizmo := func(name string) {
+		admin.applyManifest(`{apiVersion: example.com/v1, kind: Gizmo, metadata: {name: ` + name + `}}`)
+	}
+	createGizmo("deleted")
+	createGizmo("updated")
+	revision := admin.getRevision()
+	createGizmo("created")
+	admin.runScript("kubectl delete -n $NS gizmo/deleted && kubectl label -n $NS gizmo/updated color=red")
+	user.runScript("kubectl rewind restore gizmos --prune --yes --wait 0 --revision " + revision)
+	require.Equal(user.t, "deleted updated",
+		admin.getField("gizmos", "{.items[*].metadata.name}{.items[*].metadata.labels.color}"))
+}

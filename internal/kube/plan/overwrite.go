@@ -21,6 +21,9 @@ func (s *Step) hasContentOf(holder *kube.Entry) bool {
 		return false
 	}
 	object, err := kube.ReplaceIdentity(s.Key, s.Source.Object, holder.Object)
+	if err == nil && object.IsJob() {
+		return kube.HasEqualManifest(s.Ref, object, holder.Object) // A Job is created from its manifest.
+	}
 	return err == nil && kube.NewEntry(s.Source.KeyValue, object, nil).IsEquivalent(holder)
 }
 
@@ -33,7 +36,10 @@ func (p *Planner) convertOverwrite(step *Step) {
 		step.SetFinalAction(kube.ActionConflict, "%v", err)
 		return
 	}
-	step.Source = kube.NewEntry(step.Source.KeyValue, object, nil)
+	if step.Source = kube.NewEntry(step.Source.KeyValue, object, nil); p.Request.ThroughAPI && step.hasContentOf(holder) &&
+		object.IsJob() {
+		step.Source = kube.NewEntry(step.Source.KeyValue, holder.Object, nil)
+	}
 	step.Deleted, step.Latest, step.ReplacesLive = nil, nil, p.Request.OverwriteRecreated
 }
 

@@ -25,7 +25,7 @@ const concurrentDryRuns = 16
 // CheckPlan implements revctl.Gateway.
 func (g *Gateway) CheckPlan(ctx context.Context, planned *apply.Plan) error {
 	for _, findRefusals := range []func(context.Context, *apply.Plan) (map[*plan.Step]string, error){
-		g.findHiddenDependencies, g.findRejections,
+		g.findHiddenDependencies, g.findUnservedVersions, g.findRejections,
 	} {
 		refusals, err := findRefusals(ctx, planned)
 		if err == nil {

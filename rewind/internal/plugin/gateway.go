@@ -55,6 +55,8 @@ type Gateway struct {
 	namespace string
 	// secretAccess is the answer for all Secrets of the namespace.
 	secretAccess protocol.AccessResponse
+	// servedResources describes each resource that the last checked plan writes, under its path.
+	servedResources map[string]servedResource
 	// lostOwners is the result of planLostOwners for the last checked plan.
 	lostOwners map[*plan.Step][]metav1.OwnerReference
 }

@@ -46,7 +46,11 @@ func (g *Gateway) sendRequest(ctx context.Context, write apiRequest, isDryRun bo
 	if write.object.Typed != nil {
 		contentType = runtime.ContentTypeProtobuf
 	}
-	request := g.api.Verb(write.method).AbsPath(groupPath, write.object.Kind.Version).Namespace(write.ref.Namespace).
+	write, version, err := g.convertRequest(write)
+	if err != nil {
+		return nil, err
+	}
+	request := g.api.Verb(write.method).AbsPath(groupPath, version).Namespace(write.ref.Namespace).
 		Resource(resource.Resource).Param("fieldManager", fieldManager)
 	if write.method != http.MethodPost {
 		request.Name(write.ref.Name)
