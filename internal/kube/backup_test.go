@@ -10,6 +10,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/plan"
 )
 
 func TestUndeleteFromBackupCoversChildOfDeletionThatBeganBeforeWindow(t *testing.T) {
@@ -24,7 +25,7 @@ func TestUndeleteFromBackupCoversChildOfDeletionThatBeganBeforeWindow(t *testing
 	f.purgeHistory(f.putValue("unrelated", ""))
 	f.deletePrefix(deploymentKey)
 	require.Equal(t, []string{"create secret/later", "create deployment/web"},
-		listDecisions(f.makePlan(client.SelectKey(deploymentKey), undelete)))
+		listDecisions(f.makePlan(client.SelectKey(deploymentKey), kube.Request{Undelete: true, AllowUnchecked: true})))
 }
 
 func TestUndeleteOfNamespaceFromBackupOmitsRevokedSecret(t *testing.T) {
@@ -52,4 +53,25 @@ func TestLongHistoryIsListedWithoutGaps(t *testing.T) {
 		f.deletePrefix(fmt.Sprintf("/registry/secrets/shop/s-%04d", index))
 	}
 	require.Len(t, f.makePlan(client.SelectPrefix("/registry/"), request).ListSteps(kube.Action.IsWrite), secretCount)
+}
+
+func TestUndeleteFromBackupAsksAboutSecretWhoseDeletionHasExpired(t *testing.T) {
+	for _, parentKey := range []string{namespaceKey, deploymentKey} {
+		t.Run(parentKey, func(t *testing.T) {
+			f := startFixture(t)
+			f.putObject(laterSecretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("later", deploymentOwner)})
+			f.putDeploymentWithBackup()
+			for _, key := range []string{laterSecretKey, deploymentKey, parentKey} {
+				f.deletePrefix(key)
+			}
+			f.purgeHistory(f.putValue("unrelated", ""))
+			keys, request := client.SelectKey(parentKey), undelete
+			choice := requireChoice(t, f.makePlan(keys, request), laterSecretKey, plan.ChoiceRevokedSecret)
+
+			request.Includes = map[string]int64{laterSecretKey: choice.Revisions[0]}
+			requireStep(t, f.makePlan(keys, request), laterSecretKey, kube.ActionCreate, "")
+			request.Includes, request.AllowUnchecked = nil, true
+			requireStep(t, f.makePlan(keys, request), laterSecretKey, kube.ActionCreate, "")
+		})
+	}
 }

@@ -111,9 +111,12 @@ func TestCancellationTakesExpiredContentFromBackup(t *testing.T) {
 	f.putValue("unrelated", "")
 	f.deleteStuckNamespace()
 	f.purgeHistory(f.putValue("unrelated", ""))
-	planned := f.planCancellation()
+	request := cancelDeletion
+	choice := requireChoice(t, f.planCancellation(), passwordKey, "revoked-secret")
+	request.Includes = map[string]int64{passwordKey: choice.Revisions[0]}
+	planned := f.suspendDeletions(namespaceKey, request)
 	require.Equal(t, expectedCancellation, listDecisions(planned))
-	require.NoError(t, f.applyPlan(f.suspendDeletions(namespaceKey, cancelDeletion)))
+	require.NoError(t, f.applyPlan(planned))
 	require.EqualValues(t, 1, f.countKeys(passwordKey))
 }
 
@@ -187,4 +190,20 @@ func TestRestoreOfRevisionInsideCanceledDeletionPrunesNothing(t *testing.T) {
 	restored := readObject[*corev1.ConfigMap](f, stuckKey)
 	require.Nil(t, restored.DeletionTimestamp)
 	require.Empty(t, restored.Data)
+}
+
+func TestCancellationKeepsClaimOfTerminatingPod(t *testing.T) {
+	const claimKey, podKey = replicaClaimPrefix + "0", "/registry/pods/shop/db-0"
+	f := startFixture(t)
+	f.putScaledStatefulSet(1)
+	pod := &corev1.Pod{ObjectMeta: newDependentMetadata("db-0", statefulSetOwner)}
+	f.putObject(podKey, pod)
+	f.putReplicaClaim(0, "disk", statefulSetOwner)
+	claim := readObject[*corev1.PersistentVolumeClaim](f, claimKey)
+	f.putTerminating(claimKey, claim)
+	f.putScaledStatefulSet(0)
+	claim.OwnerReferences = []metav1.OwnerReference{*metav1.NewControllerRef(pod, corev1.SchemeGroupVersion.WithKind("Pod"))}
+	f.putTerminating(claimKey, claim)
+	f.putTerminating(podKey, pod)
+	requireStep(t, f.makePlan(registryKeys, cancelDeletion), claimKey, kube.ActionUpdate, "cancels its deletion")
 }

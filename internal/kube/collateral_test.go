@@ -125,3 +125,16 @@ func TestCopyOfEncryptedObjectNamesOwnerWithNewUID(t *testing.T) {
 	request.AllowUnchecked = true
 	requireStep(t, f.makePlan(keys, request), passwordKey, kube.ActionCreate, expectedDetail)
 }
+
+func TestPruneProtectsUndeletedDependentThatItHasAdopted(t *testing.T) {
+	f := startFixture(t)
+	request := kube.Request{Prune: true}
+	request.Revision = f.putObject(replicaSetKey, &appsv1.ReplicaSet{ObjectMeta: kubetest.NewMetadata("web-1")})
+	f.deletePrefix(replicaSetKey)
+	f.restoreKey(replicaSetKey, undelete)
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	adopted := readObject[*appsv1.ReplicaSet](f, replicaSetKey)
+	adopted.OwnerReferences = newControlledMetadata("").OwnerReferences
+	f.putObject(replicaSetKey, adopted)
+	requireDecision(t, f.makePlan(client.SelectKey(deploymentKey), request), kube.ActionConflict, "would delete replicaset/")
+}

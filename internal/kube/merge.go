@@ -140,10 +140,12 @@ func (m *merger) mergeChildren(path FieldPath, nodes [sideCount]*mergeNode) (mer
 	} else if mergeKeys == nil {
 		mergeKeys = strings.Fields(sample.mergeKey)
 	}
+	// A manifest does not show which of its objects are maps. A list element is none, and needs its merge key.
+	isAbsenceEmpty := m.prefersLive && !strings.HasPrefix(sample.label, "[")
 	var ids [sideCount][]string
 	children, isSorted := map[string][sideCount]*mergeNode{}, shape != shapeList
 	for side, node := range nodes {
-		if shape == shapeAtomic || node == nil && shape == shapeStruct || node != nil && node.getShape() != shape {
+		if shape == shapeAtomic || node == nil && shape == shapeStruct && !isAbsenceEmpty || node != nil && node.getShape() != shape {
 			return nil, false
 		}
 		list, isSplit := m.document.splitNode(node, mergeKeys)

@@ -238,6 +238,21 @@ func TestRevertFollowsManagedFieldsAndAppliedManifest(t *testing.T) {
 	})
 }
 
+func TestRevertAddsEntryOfRemovedMapToAppliedManifest(t *testing.T) {
+	newVersion := func(spec, manifest string) *appsv1.Deployment {
+		deployment := parsePodSpec(t, spec)
+		deployment.Annotations = map[string]string{corev1.LastAppliedConfigAnnotation: manifest + "\n"}
+		return deployment
+	}
+	f := startFixture(t)
+	f.restoreKey(deploymentKey, f.putVersions(
+		newVersion("nodeSelector: {disk: ssd, zone: a}", `{"list":[{"name":"a","size":1}],"nodeSelector":{"disk":"ssd","zone":"a"}}`),
+		newVersion("nodeSelector: {disk: ssd}", `{"list":[{"name":"a"}],"nodeSelector":{"disk":"ssd"}}`),
+		newVersion("", `{"list":[{"name":"b"}]}`)))
+	require.JSONEq(t, `{"list":[{"name":"b"}],"nodeSelector":{"zone":"a"}}`,
+		readObject[*appsv1.Deployment](f, deploymentKey).Annotations[corev1.LastAppliedConfigAnnotation])
+}
+
 func TestRevertIsGuardedAgainstLaterWrites(t *testing.T) {
 	f := startFixture(t)
 	old, base, live := newDeployment("web:1", 1), newDeployment("web:2", 2), newDeployment("web:2", 3)

@@ -8,8 +8,13 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 )
 
+// IsUserManager reports whether the field manager is kubectl or Helm.
+func IsUserManager(manager string) bool {
+	return strings.HasPrefix(manager, "kubectl") || manager == "helm"
+}
+
 func isUserManager(entry metav1.ManagedFieldsEntry) bool {
-	return entry.Subresource == "" && (strings.HasPrefix(entry.Manager, "kubectl") || entry.Manager == "helm")
+	return entry.Subresource == "" && IsUserManager(entry.Manager)
 }
 
 // HasUserStatusChange reports whether a user manages a field of live's status that differs in source, or has managed one that

@@ -52,6 +52,10 @@ func newChoiceRecord(step *plan.Step, prefix string) choiceRecord {
 			func(request *kube.Request) { request.Includes[step.Key] = revision },
 			"--include", fmt.Sprintf("%s@%d", name, revision))
 	}
+	if choice.IsUnchecked {
+		addAnswer("recreates every such Secret", func(request *kube.Request) { request.AllowUnchecked = true },
+			"--allow-unchecked")
+	}
 	if choice.IsAboutWork() {
 		addAnswer("runs that work again", func(request *kube.Request) { request.RepeatWork = true }, "--repeat-work")
 		addAnswer("keeps the recorded result", func(request *kube.Request) { request.KeepOutcome = true },

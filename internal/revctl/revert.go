@@ -1,6 +1,7 @@
 package revctl
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -106,7 +107,8 @@ func (a *app) completeRevisions(ctx context.Context, selected *target, options *
 }
 
 // findLastChange returns the last revision that revctl changes lists for one key. It ignores restores, so that a
-// repeated command does not revert its own write, and the scaling by a HorizontalPodAutoscaler.
+// repeated command does not revert its own write, and the scaling by a HorizontalPodAutoscaler. It fails at a scaling
+// of unknown origin: the API server records no manager for the scale subresource unless one owns spec.replicas.
 func (a *app) findLastChange(ctx context.Context, selected *target) (int64, error) {
 	if !selected.IsSingleKey() {
 		return 0, fmt.Errorf("%s is a set of objects: give revisions, which \"revctl changes\" lists", selected)
@@ -114,20 +116,32 @@ func (a *app) findLastChange(ctx context.Context, selected *target) (int64, erro
 	if err := a.requireHistory(ctx, selected); err != nil {
 		return 0, err
 	}
+	var scalingRevision int64
 	options := client.ListOptions{WithValues: true, WithPrevious: true, PageSize: versionsPerGroup}
 	for version, err := range a.getHistoryClient().ListVersions(ctx, selected.Keys, options) {
 		if err != nil {
 			return 0, err
 		}
 		record := a.describeVersion(ctx, selected, version, true)
-		isAutoscaling := record.Manager == "kube-controller-manager" &&
-			slices.Equal(record.Fields, []string{"spec.replicas"})
-		if !record.isRoutine && !isAutoscaling && !record.isFilteredOut && record.RestoredFrom == 0 &&
-			!version.GetPredatesWindow() {
+		isScaling := slices.Equal(record.Fields, []string{"spec.replicas"})
+		switch {
+		case record.isRoutine || record.isFilteredOut || record.RestoredFrom != 0 || version.GetPredatesWindow():
+		case isScaling && record.Manager == "kube-controller-manager":
+		case isScaling && !kube.IsUserManager(record.Manager):
+			scalingRevision = cmp.Or(scalingRevision, record.Revision)
+		case scalingRevision != 0:
+			return 0, fmt.Errorf("the last change of %[1]s may be an autoscaler's, so give a revision:\n"+
+				"  revctl revert %[2]d %[1]s  undoes the change of spec.replicas\n"+
+				"  revctl revert %[3]d %[1]s  undoes the last other change", selected, scalingRevision, record.Revision)
+		default:
 			a.printNote("The last change of %s is revision %d, at %s.", selected, record.Revision,
 				formatCommitTime(record.Time))
 			return record.Revision, nil
 		}
+	}
+	if scalingRevision != 0 {
+		return 0, fmt.Errorf("the last change of %[1]s may be an autoscaler's; \"revctl revert %[2]d %[1]s\" undoes it",
+			selected, scalingRevision)
 	}
 	return 0, fmt.Errorf("in the history window, only restores and controllers have changed %s", selected)
 }

@@ -74,6 +74,12 @@ func TestLastChangeIsNoAutoscaling(t *testing.T) {
 	putDeployment("bad", 5, "kube-controller-manager")
 	term.requireSuccess("revert deploy/web -n shop --yes --wait 0")
 	require.Regexp(t, "(?s)replicas: 5.*image: good", term.requireSuccess("get deploy/web -n shop"))
+
+	putDeployment("worse", 5, "kubectl-set")
+	putDeployment("worse", 8, "")
+	term.requireFailure("deployment/web -n shop  undoes the last other change", "revert deploy/web -n shop --yes")
+	putDeployment("worse", 0, "kubectl")
+	require.Contains(t, term.requireSuccess("revert deploy/web -n shop --dry-run"), "spec.replicas: 0 -> 8")
 }
 
 func TestPlanShowsValuesAndHidesSecrets(t *testing.T) {
@@ -146,4 +152,29 @@ func TestRevertFromBackup(t *testing.T) {
 	require.Contains(t, term.requireSuccess("revert %d..%d --from-backup %s --yes --wait 0", first, first+1, path),
 		"Plan: 1 create, 1 update.")
 	require.Regexp(t, "(?s)data: old.*tier: later", term.requireSuccess("get cm/settings -n shop"))
+}
+
+func TestRevertOfPlainKeyComparesThreeStates(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	first := term.putValue("key", "old") + 1
+	term.deletePrefix("key")
+	last := term.putValue("key", "bad")
+	term.deletePrefix("key")
+	term.requireFailure("cannot be restored safely", "revert %d..%d --yes", first, last)
+	term.requireSuccess("undelete key --yes")
+	term.requireSuccess("revert %d..%d --yes --wait 0", first, last)
+	require.Equal(t, "old", term.listValues("key")["key"])
+
+	revision := term.putValue("key", "bad")
+	term.deletePrefix("key")
+	term.requireSuccess("undelete key --yes")
+	term.requireSuccess("revert %d --yes --wait 0", revision)
+	require.Equal(t, "old", term.listValues("key")["key"])
+}
+
+func TestUnmatchedKeptFieldRefusesPrune(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	term.putNamespace("shop", "shop")
+	revision := term.putConfigMap("shop/created", "", "")
+	term.requireFailure(`--keep "data" is a field of none`, "revert %d --keep data --yes", revision)
 }

@@ -58,7 +58,9 @@ revctl purge --all --yes`)
 	o.requireFailure("revctl undelete namespace/$NS --yes", "not found")
 	o.requireFailure("revctl undelete namespace/$NS --from-backup backup --yes", "archives.example.com does not exist")
 
-	o.runScript(`revctl undelete namespace/$NS --from-backup backup --exclude archives --yes --wait 0
+	o.requireFailure("revctl undelete namespace/$NS --from-backup backup --exclude archives --yes", "1 open choice")
+
+	o.runScript(`revctl undelete namespace/$NS --from-backup backup --exclude archives --allow-unchecked --yes --wait 0
 revctl undelete crd/archives --from-backup backup --yes`)
 	o.waitForOutput(formatFieldQuery(objects, template)+" | sed -E 's/"+uidSuffixPattern.String()+"//g'", trimUIDSuffixes(expected))
 	o.waitForOutput(podImagesQuery, "web:1 web:1")

@@ -12,6 +12,7 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
 
+	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/kinds"
@@ -51,7 +52,9 @@ type dependentIndex struct {
 	filter         *kube.Filter
 	// resourcePrefixes is a result of listResourcePrefixes, or nil with AllowUnchecked.
 	resourcePrefixes []string
-	// The remaining fields include the changes up to indexedRevision.
+	// The remaining fields include the changes up to indexedRevision. sourceUIDs holds, for each key that a restore has
+	// created, the UID that it had at sourceRevision.
+	sourceUIDs      map[string]types.UID
 	indexedRevision int64
 	byKey           map[string]*dependent
 	byOwner         map[types.UID][]*dependent
@@ -78,6 +81,7 @@ func (e *evaluation) updateDependents(ctx context.Context, steps []*plan.Step) e
 			sourceRevision:  revision,
 			filter:          &p.request.Filter,
 			indexedRevision: revision,
+			sourceUIDs:      map[string]types.UID{},
 			byKey:           map[string]*dependent{},
 		}
 		for _, step := range steps {
@@ -111,11 +115,22 @@ func (d *dependentIndex) readChanges(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	changed, err := d.listChangedKeys(ctx)
+	changed, recreated, err := d.listChangedKeys(ctx)
 	if err != nil {
 		return err
 	}
 	var mutex sync.Mutex
+	err = readSteps(ctx, d.store, recreated, func(*plan.Step) int64 { return d.sourceRevision },
+		func(ctx context.Context, step *plan.Step, source *mvccpb.KeyValue, err error) error {
+			uid := d.store.NewEntry(ctx, source).GetUID()
+			mutex.Lock()
+			defer mutex.Unlock()
+			d.sourceUIDs[step.Key] = uid
+			return err
+		})
+	if err != nil {
+		return err
+	}
 	err = readSteps(
 		ctx,
 		d.store,
@@ -149,15 +164,18 @@ func (d *dependentIndex) readChanges(ctx context.Context) error {
 	return nil
 }
 
-func (d *dependentIndex) listChangedKeys(ctx context.Context) ([]*plan.Step, error) {
-	var changed []*plan.Step
+// listChangedKeys returns a step for each key that was written after indexedRevision, and for each that a restore created.
+func (d *dependentIndex) listChangedKeys(ctx context.Context) (changed, recreated []*plan.Step, err error) {
 	isListed := map[string]bool{}
 	options := client.ListOptions{MinRevision: d.indexedRevision + 1, PageSize: scan.VersionPageSize}
 	for version, err := range d.store.ListChanges(ctx, d.selection, options) {
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		key := string(version.GetKey())
+		if version.GetRestoredFrom() != 0 && version.GetOperation() == historypb.Operation_OPERATION_CREATE {
+			recreated = append(recreated, &plan.Step{Key: key})
+		}
 		if !isListed[key] &&
 			kube.ExcludedResources[kube.ParseKey(d.selection.Keys.Key, key).Path] == "" {
 			isListed[key] = true
@@ -165,8 +183,8 @@ func (d *dependentIndex) listChangedKeys(ctx context.Context) ([]*plan.Step, err
 		}
 	}
 	// The list omits the changes that have left the window.
-	_, err := d.store.GetClient(d.indexedRevision).GetCommitTime(ctx, d.indexedRevision)
-	return changed, err
+	_, err = d.store.GetClient(d.indexedRevision).GetCommitTime(ctx, d.indexedRevision)
+	return changed, recreated, err
 }
 
 // newDependent returns nil for a version that cannot make a deletion unsafe.
@@ -175,8 +193,10 @@ func (d *dependentIndex) newDependent(key string, live *kube.Entry) *dependent {
 		return nil
 	}
 	object := &dependent{ref: d.store.IdentifyKey(key, live.Object), modRevision: live.ModRevision, step: d.steps[key]}
+	isOlder := live.CreateRevision <= d.sourceRevision ||
+		d.sourceUIDs[key] != "" && kube.IsSameObject(d.sourceUIDs[key], live.GetUID())
 	switch step := object.step; {
-	case live.CreateRevision <= d.sourceRevision || step != nil && step.Source != nil || d.filter.ProtectsVersion(live):
+	case isOlder || step != nil && step.Source != nil || d.filter.ProtectsVersion(live):
 		object.isProtected = true
 	case kube.FindEntryExclusion(object.ref, live) == "":
 		object.isProtected = step == nil || kube.NeedsFinalization(object.ref, live.Object)

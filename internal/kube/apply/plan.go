@@ -20,6 +20,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/graph"
 	"github.com/voskar-cloud/revstore/internal/kube/kinds"
 	"github.com/voskar-cloud/revstore/internal/kube/plan"
 	"github.com/voskar-cloud/revstore/internal/kube/scan"
@@ -107,7 +108,11 @@ func PlanRestore(
 	if err := p.checkSteps(ctx, store, steps); err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(steps, func(step *plan.Step) bool {
+	// The server's own undelete would recreate the objects for which the rules have selected no step.
+	hasDeletedObject := request.Undelete && slices.ContainsFunc(history.Incarnations, func(object *graph.Incarnation) bool {
+		return history.SelectedKeys[object.Key] != 0 && object.IsRemoved() && object.GetLastVersion().IsKubernetes()
+	})
+	if !hasDeletedObject && !slices.ContainsFunc(steps, func(step *plan.Step) bool {
 		return step.Incarnation.GetLastVersion().IsKubernetes() || step.Source.IsKubernetes() ||
 			step.Live.IsKubernetes() ||
 			step.IsFinal && step.Ref.Path != ""

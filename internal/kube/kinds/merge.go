@@ -56,10 +56,12 @@ func checkMergedObject(step *plan.Step) {
 	}
 }
 
-// CheckKeptFields fails if a pattern names no field, although steps would update an object, because a mistyped field
+// CheckKeptFields fails if a pattern names no field, although steps would update or delete an object, because a mistyped field
 // would protect nothing.
 func CheckKeptFields(patterns []kube.FieldPattern, steps []*plan.Step) error {
-	isUpdate := func(step *plan.Step) bool { return step.Action == kube.ActionUpdate || len(step.MergeConflicts) > 0 }
+	isUpdate := func(step *plan.Step) bool {
+		return step.Action == kube.ActionUpdate || step.Action == kube.ActionDelete || len(step.MergeConflicts) > 0
+	}
 	for _, pattern := range patterns {
 		isMatched := func(step *plan.Step) bool { return slices.Contains(step.MatchedPatterns, pattern) }
 		if slices.ContainsFunc(steps, isUpdate) && !slices.ContainsFunc(steps, isMatched) {

@@ -102,7 +102,7 @@ func addReplicaClaim(p *plan.Planner, set *plan.Step, key string) {
 		if step.MayLoseOwners = true; holder != nil && step.IsFinal && !step.ReplacesLive {
 			step.Omit(replacedReason)
 		}
-		if step.Rule != plan.RuleRestore || !isUnboundClaim(step.Source) {
+		if !step.RestoresRevision() || !isUnboundClaim(step.Source) {
 			return
 		}
 	}
@@ -111,7 +111,7 @@ func addReplicaClaim(p *plan.Planner, set *plan.Step, key string) {
 	}
 	revision := claim.BaseRevision
 	version := claim.GetVersionAt(set.ReadRevision)
-	if set.Rule == plan.RuleRestore && version != nil &&
+	if set.RestoresRevision() && version != nil &&
 		!isUnboundClaim(version) {
 		revision = min(revision, set.ReadRevision)
 	}
@@ -148,7 +148,7 @@ func findReplicaClaim(p *plan.Planner, set *plan.Step, key string) (found *graph
 			func(parent graph.Link) bool { return parent.GetFirst() == set.Incarnation.GetFirst() })
 		switch {
 		case !isUsed || !claim.IsRemoved() || claim.Next != nil:
-		case set.Rule != plan.RuleRestore:
+		case !set.RestoresRevision():
 			found = claim
 		case !claim.IsRemovedAt(set.ReadRevision) && (found == nil || isUnboundClaim(found.GetLastVersion())):
 			found = claim

@@ -234,8 +234,17 @@ func (p *Planner) completeStep(step *Step) {
 				step.Incarnation.GetIntactVersion().ModRevision),
 		}
 	}
+	if step.Choice == nil && p.isPossiblyRevoked(step) {
+		step.Choice = &Choice{
+			Kind: ChoiceRevokedSecret, Revisions: []int64{step.ReadRevision}, IsUnchecked: true,
+			Reason: "its deletion has left the window, and may have revoked it before its parent was deleted",
+		}
+	}
 	if step.Overwrites {
 		p.convertOverwrite(step)
+	}
+	if step.Overwrites && !step.IsFinal || step.isIncluded && !step.IsAbsent() {
+		step.keepLiveFields(p.Request, p.Graph.FindLive(step.Key).GetLastVersion())
 	}
 	step.MayLoseOwners = step.MayLoseOwners || step.IsReversed() && step.survivesSourceOwners()
 	if step.IsReversed() {
@@ -285,6 +294,14 @@ func (s *Step) survivesSourceOwners() bool {
 func (p *Planner) isChangedData(step *Step) bool {
 	return step.Incarnation != nil && step.HasBaseValue(p.Request) && step.Ref.IsData() &&
 		!step.Source.IsEquivalent(step.GetIntactSource())
+}
+
+// isPossiblyRevoked reports whether the step recreates a Secret only as the child of another object, although the
+// order of their deletions is unknown.
+func (p *Planner) isPossiblyRevoked(step *Step) bool {
+	isRequested := step.IsSelected && (step.IsNamed || step.isIncluded || !p.Request.Undelete || !p.Request.Selection.IsSingleKey())
+	return step.Ref.Path == kube.PathSecrets && step.IsAbsent() && step.IsLatestExpired() && !isRequested &&
+		!p.Request.AllowUnchecked
 }
 
 // PodOwnerResources own Pods, some of which a scan omits.

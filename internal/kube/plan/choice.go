@@ -24,7 +24,8 @@ const (
 	ChoiceFinalizedData ChoiceKind = "finalized-data"
 	// ChoiceReplicaClaim is open if the claim of a recreated replica was deleted directly, and its volume exists.
 	ChoiceReplicaClaim ChoiceKind = "replica-claim"
-	// ChoiceRevokedSecret is open if a Secret was deleted directly before the Namespace that an undelete names.
+	// ChoiceRevokedSecret is open if a Secret was deleted directly before the Namespace that an undelete names, or
+	// if the deletion of a child Secret lies between the backup and the window.
 	ChoiceRevokedSecret ChoiceKind = "revoked-secret"
 	// ChoicePodOutcome is open if a Pod exited with 0 while it was terminating.
 	ChoicePodOutcome ChoiceKind = "pod-outcome"
@@ -40,6 +41,8 @@ type Choice struct {
 	Reason string
 	// Revisions are the values of Request.Includes that answer it, in ascending order.
 	Revisions []int64
+	// IsUnchecked is true if Request.AllowUnchecked answers it like the last of Revisions.
+	IsUnchecked bool
 }
 
 // IsAboutWork reports whether Request.RepeatWork and Request.KeepOutcome answer the choice.

@@ -3,6 +3,8 @@
 package plan
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -210,6 +212,14 @@ func (p *Planner) separateOmissions() (result Plan) {
 				addOmission(child.Incarnation, RuleOmission,
 					"stays terminating: deleted in revision %d, and not with %s", child.DeletionRevision, step.Ref)
 			}
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(p.Graph.SelectedKeys)) {
+		object := p.Graph.FindLastCreated(key, cmp.Or(p.Request.LastReverted, p.Graph.Revision))
+		if object != nil && p.steps[key] == nil && object.Next == nil && precedesRequest(object, p.Request) &&
+			object.Removal.Revision >= p.Request.Revision && !p.Request.Filter.HasSelector() && p.isPermitted(object) {
+			addOmission(object, RuleOmission, "its deletion began in revision %d, before the requested ones",
+				object.BaseRevision+1)
 		}
 	}
 	return result

@@ -53,37 +53,54 @@ func (s *Step) selectReverted(g *graph.Graph, request kube.Request) (isSelected 
 		}
 		return true
 	}
-	if s.IsFinal {
-		return true
-	}
 	object := s.Incarnation
 	for object.Next != nil && object.Next.CreateRevision <= endRevision {
 		object = object.Next
+	}
+	if precedesRequest(object, request) && !s.asksForRemoval(object, request) {
+		return false
+	}
+	if s.IsFinal {
+		return true
 	}
 	base, last := object.GetVersionAt(min(endRevision, object.GetEndRevision()-1)), object.GetLast()
 	isDeleted, isExcluded := isDeletedInRange(object), kube.FindEntryExclusion(s.Ref, s.Source) != ""
 	// The undo of a revert prunes what that has recreated.
 	isDeletedLater := last.IsRemoved() && (!isDeleted || last != object && last.Removal.Restore == graph.RestoreID{})
+	isChanged := isDeleted || hasUserChange(s.Ref, s.Source, base)
+	if holder := g.FindAt(s.Key, endRevision); object.UID == "" || live != nil && live.UID == "" {
+		// Without UIDs, only the three states of the key are known.
+		isChanged, isDeletedLater = !s.Source.IsEquivalent(endVersion), live == nil && holder != nil
+		last = g.FindLastCreated(s.Key, g.Revision)
+	} else if live == nil && holder != nil && holder != object && !isDeletedInRange(holder) &&
+		holder.GetLast().Removal.Restore == (graph.RestoreID{}) {
+		isDeletedLater, last = true, holder.GetLast() // The revisions have replaced the object.
+	}
 	switch {
-	case !isDeleted && !hasUserChange(s.Ref, s.Source, base),
-		isExcluded && !s.IsNamed && (!isDeleted || isDeletedLater):
+	case !isChanged, isExcluded && !s.IsNamed && (!isDeleted || isDeletedLater):
 		return false
 	case isDeletedLater:
 		s.SetFinalAction(kube.ActionConflict, "it has been deleted since, in revision %d; undelete or exclude it",
 			last.DeletionRevision)
 		s.LabelMatch.AddVersion(&request.Filter, request.Selection, s.Source)
 		s.Source, s.Incarnation, s.Deleted, s.Latest = nil, nil, nil, nil
-	case live == last:
-		s.mergeBase, s.MergedLive = cmp.Or(base, s.Source), live.GetLastVersion()
 	case live == nil:
 	case live.UID == "" || object.UID == "":
 		// Without UIDs, the evaluation cannot tell that another object has the key.
 		s.mergeBase, s.MergedLive = endVersion, live.GetLastVersion()
+	case live == last:
+		s.mergeBase, s.MergedLive = cmp.Or(base, s.Source), live.GetLastVersion()
 	case request.OverwriteRecreated:
 		// A holder that was created later gets the whole old content.
 		s.mergeBase, s.MergedLive = cmp.Or(endVersion, live.GetLastVersion()), live.GetLastVersion()
 	}
 	return true
+}
+
+// asksForRemoval reports whether request reverts the removal of object, and names that object or only that revision.
+func (s *Step) asksForRemoval(object *graph.Incarnation, request kube.Request) bool {
+	return object.IsRemovedAt(request.LastReverted) &&
+		(s.IsNamed || object.Removal.Revision == request.LastReverted && request.LastReverted == request.Revision+1)
 }
 
 // mergeSources gives the sources of selected steps the later changes and the kept fields of their live objects.
@@ -94,7 +111,7 @@ func mergeSources(g *graph.Graph, request kube.Request, steps []*Step) {
 		if step.Source == nil {
 			continue
 		}
-		if len(request.KeptFields) > 0 && step.Rule == RuleRestore && (!step.IsAbsent() || request.OverwriteRecreated) {
+		if len(request.KeptFields) > 0 && step.Rule == RuleRestore && !step.IsAbsent() {
 			step.MergedLive = g.FindLive(step.Key).GetLastVersion()
 			step.mergeBase = step.MergedLive
 		}
@@ -106,6 +123,14 @@ func mergeSources(g *graph.Graph, request kube.Request, steps []*Step) {
 		}
 	}
 	_ = group.Wait()
+}
+
+// keepLiveFields applies Request.KeptFields to a step that replaces live, and that mergeSources has not covered.
+func (s *Step) keepLiveFields(request kube.Request, live *kube.Entry) {
+	if len(request.KeptFields) > 0 && s.MergedLive == nil && live != nil && !live.IsTerminating() {
+		s.mergeBase, s.MergedLive = live, live
+		s.mergeSource(request)
+	}
 }
 
 // hasUserChange reports whether two versions of ref differ in more than what controllers maintain.

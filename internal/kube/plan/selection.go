@@ -76,7 +76,7 @@ func (s *Step) selectLastDeleted(g *graph.Graph, request kube.Request) (isSelect
 			slices.ContainsFunc(object.Parents, func(parent graph.Link) bool {
 				return parent.Key == request.Selection.Keys.Key && parent.DeletionRevision > object.DeletionRevision
 			})
-		if precedesTarget && request.Revision == 0 {
+		if precedesTarget && request.Revision == 0 || !s.IsNamed && precedesRequest(object, request) {
 			return false
 		}
 		// Controllers record a cascade in the objects that remain.
@@ -101,6 +101,16 @@ func (s *Step) selectLastDeleted(g *graph.Graph, request kube.Request) (isSelect
 		s.SetSource(live, g.Revision)
 	}
 	return s.IsNamed
+}
+
+// precedesRequest reports whether the deletion of object began before the period of an undelete, or its cascade before
+// the revisions of a revert. Only its end, if anything, is then among the requested changes.
+func precedesRequest(object *graph.Incarnation, request kube.Request) bool {
+	if request.Undelete {
+		return object.IsDeletedAt(request.Revision - 1)
+	}
+	return request.LastReverted != 0 && object.DeletionRevision != 0 && object.BaseRevision < request.Revision &&
+		object.Removal.Restore == graph.RestoreID{}
 }
 
 // refuseUnfinishedDeletion marks a conflict if an undelete would recreate live once it is gone.

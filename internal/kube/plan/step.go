@@ -200,9 +200,12 @@ func (s *Step) IsAbsent() bool {
 	return s.Deleted != nil && s.Deleted.Next == nil && !s.CancelsDeletion
 }
 
+// RestoresRevision reports whether the step gives its key the state of Request.Revision, by rule 2 or rule 9.
+func (s *Step) RestoresRevision() bool { return s.Rule == RuleRestore || s.Rule == RuleRevert }
+
 // HasBaseValue reports whether the cascade of Incarnation has determined ReadRevision instead of request.
 func (s *Step) HasBaseValue(request kube.Request) bool {
-	isDerived := s.Rule == RuleUndelete || s.Rule == RuleRestore && s.ReadRevision < request.Revision
+	isDerived := s.Rule == RuleUndelete || s.RestoresRevision() && s.ReadRevision < request.Revision
 	return s.Incarnation.IsRemoved() &&
 		(s.hasBaseValue || isDerived && s.ReadRevision == s.Incarnation.GetBaseValueRevision())
 }

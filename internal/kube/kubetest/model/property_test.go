@@ -98,6 +98,9 @@ func TestFormerlyWrongPlans(t *testing.T) {
 		{"ClaimDeletedBeforePeriodHasItsCascade", model.Sequential, 32173368},
 		{"FinalizedDataOfFormerOwnerIsChoice", model.Sequential, 33038055},
 		{"SelectedFinalizedDataOfFormerOwnerIsRecreated", model.Sequential, 33061123},
+		{"ClaimOfTerminatingPodIsKept", model.ConcurrentIncident, 9024385},
+		{"VolumeIsRestoredDuringScaleDown", model.Racing, 8022048},
+		{"JobCompletedByLateSuccessIsOmitted", model.Racing, 6042137},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			if run := model.RunSeed(test.scenario, test.seed, modeladapter.PlanRewind); run.Violation != nil {

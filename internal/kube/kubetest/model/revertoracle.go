@@ -85,7 +85,9 @@ func deriveReversal(ref Ref, snapshots []snapshot, endIndex int, request Request
 	case live != nil && !live.isSameObject(old):
 		return live, true
 	case live == nil:
-		return old, base.isSameObject(old) || isDeletedByUser(ref, old, snapshots[endIndex:])
+		// The deletion of the object that had replaced old is a later change of the name too.
+		later := snapshots[endIndex:]
+		return old, base.isSameObject(old) || isDeletedByUser(ref, old, later) || isDeletedByUser(ref, base, later)
 	}
 	// The changes before a deletion are reverted, although a later command has recreated the object.
 	for index := endIndex; !base.isSameObject(old); index-- {

@@ -1,0 +1,28 @@
+# An undelete from a backup revived a revoked Secret
+
+Found by manual attempts against the planner, and listed by a reviewer (row RW6).
+
+## Symptom
+
+If the deletions of a Secret and of its Namespace or owner had both left the window, `undelete --from-backup` recreated the Secret, although it may have been revoked first.
+
+## Cause
+
+The deletions between the backup and the window count as simultaneous. The plan only said "possibly deleted with".
+
+## Fix
+
+Such a Secret is the choice `revoked-secret`, unless the command names it or selects a set. `--allow-unchecked` answers for all.
+
+## Cost
+
+An unattended undelete of a Namespace from an old backup needs that flag. Three tests that expected the recreation now give an answer.
+
+## The row's seeds
+
+All three passed before this change, and are now in `TestFormerlyWrongPlans`. Concurrent-incident 9024385 omitted a terminating claim; `TestCancellationKeepsClaimOfTerminatingPod` shows that it is kept.
+Racing 8022048 and 6042137 pass because [the oracle was relaxed](../changed-tests.md#the-rewind-oracle); whether their plans have changed was not examined.
+
+## Test
+
+`TestUndeleteFromBackupAsksAboutSecretWhoseDeletionHasExpired` in internal/kube.
