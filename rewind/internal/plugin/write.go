@@ -174,7 +174,10 @@ func (g *Gateway) readLiveVersion(ctx context.Context, step *plan.Step) (*kube.E
 	if step.Live != nil {
 		createRevision = step.Live.CreateRevision
 	}
-	isGone := live.GetObject() == nil || live.IsTerminating() || live.CreateRevision != createRevision
+	if live != nil && live.Object == nil {
+		return nil, fmt.Errorf("rewind-apiserver cannot decode its live version: %w", live.DecodeErr)
+	}
+	isGone := live == nil || live.IsTerminating() || live.CreateRevision != createRevision
 	ignoresUpdates := step.Action == kube.ActionCreate || step.Adopters != nil || step.SelectorService != nil
 	switch {
 	case isGone && (step.IsOptional || step.Action != kube.ActionUpdate):
