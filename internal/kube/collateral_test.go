@@ -138,3 +138,15 @@ func TestPruneProtectsUndeletedDependentThatItHasAdopted(t *testing.T) {
 	f.putObject(replicaSetKey, adopted)
 	requireDecision(t, f.makePlan(client.SelectKey(deploymentKey), request), kube.ActionConflict, "would delete replicaset/")
 }
+
+func TestUndoRecreatesDependentThatWasCollectedBeforeItsPrune(t *testing.T) {
+	f := startFixture(t)
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	revision := f.putObject(passwordKey, &corev1.Secret{ObjectMeta: newControlledMetadata("password")})
+	f.deletePrefix(deploymentKey)
+	f.deletePrefix(passwordKey)
+	undo := kube.Request{Revision: revision, Filter: kube.Filter{
+		OnlyKeys: map[string]bool{deploymentKey: true}, RestoreRevisions: map[string]int64{deploymentKey: revision + 1},
+	}}
+	require.Equal(t, []string{"create secret/password", "create deployment/web"}, listDecisions(f.makePlan(registryKeys, undo)))
+}

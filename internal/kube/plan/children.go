@@ -46,7 +46,7 @@ func (p *Planner) addChildren(parent *Step, baseRevision int64) {
 			continue
 		case step == nil:
 			step = p.AddCandidate(parent, child.Incarnation, sourceRevision)
-			step.isOutsideRequest = p.Request.Filter.ExcludesKey(child.Key) ||
+			step.isOutsideRequest = p.Request.Filter.ExcludesKey(child.Key) && !p.isCollectedByUndonePrune(step) ||
 				p.Request.Prune && p.IsNewer(child.Incarnation)
 			step.hasBaseValue = true
 		case step.Rule == RuleUndelete && step.ReadRevision >= revision && !step.hasBaseValue:
@@ -58,6 +58,14 @@ func (p *Planner) addChildren(parent *Step, baseRevision int64) {
 		}
 		p.addChildren(step, revision)
 	}
+}
+
+// isCollectedByUndonePrune reports whether the request undoes the prune of an ancestor of the step's object, and no
+// controller rebuilds that object. The garbage collector can precede a prune that is not written with its owner's.
+func (p *Planner) isCollectedByUndonePrune(step *Step) bool {
+	root := step.CascadeOwner
+	return root.Deleted != nil && root.Deleted.DeletionRevision == p.Request.Filter.RestoreRevisions[root.Key] &&
+		!kube.IsRebuilt(step.Ref, step.Incarnation.GetLastVersion())
 }
 
 // findSourceRevision returns baseRevision, unless child was created after it and its last value would be wrong.
