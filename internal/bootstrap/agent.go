@@ -119,6 +119,9 @@ func (a *Agent) EstablishIdentity(ctx context.Context) (*Identity, error) {
 	if identity != nil {
 		return identity, a.checkStoredIdentity(ctx, identity)
 	}
+	if err := a.checkUnreadableIdentity(ctx); err != nil {
+		return nil, err
+	}
 	identity, err := a.rejoinRecordedCluster(ctx)
 	if identity == nil && err == nil {
 		identity, err = a.negotiateIdentity(ctx)
@@ -170,6 +173,7 @@ func (a *Agent) storeIdentity(identity *Identity) error {
 	}
 	err = a.directory.writeRecord(record{Identity: identity, IsAdopted: !identity.IsFounder})
 	if err == nil {
+		a.directory.readError = nil
 		a.publishIdentity(identity)
 	}
 	return err

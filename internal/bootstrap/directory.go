@@ -60,6 +60,8 @@ type Directory struct {
 	path       string
 	unlock     func() error
 	record     record
+	// readError is set if the identity file is unreadable. It then counts as damaged.
+	readError error
 }
 
 // OpenDirectory creates the directory at path if necessary, locks it until Close or the end of the process, and loads it.
@@ -178,7 +180,9 @@ func (d *Directory) loadRecord() error {
 		return errors.New(`it holds etcd's data ("member"); use another --data-dir, and "revctl import" to migrate`)
 	}
 	content, err := vfs.ReadFile(d.fileSystem, d.getIdentityPath())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if vfs.IsUnreadable(err) {
+		content, d.readError = nil, fmt.Errorf("data directory %s: %w", d.path, err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	d.record, err = decodeRecord(content)

@@ -136,7 +136,8 @@ func (a *Agent) adoptCluster(replies []reply) (*Identity, error) {
 	isOtherVoter := func(other *pb.Member) bool { return other != member && !other.GetIsLearner() }
 	if a.directory.hasLostIdentity() && !slices.ContainsFunc(members, isOtherVoter) {
 		return nil, RejectionError{fmt.Errorf("data directory %s: the identity file is missing or damaged, and cluster %x has no other "+
-			"voter to replace the data; put a copy of that file back, or restore a backup into a new directory", a.directory.path, newest.Cluster.ID)}
+			`voter to replace the data; put a copy of that file back, or rescue a learner with "revctl snapshot save --without-quorum", `+
+			"or else restore a backup into a new directory", a.directory.path, newest.Cluster.ID)}
 	}
 	// A member publishes its client URLs when it first runs. With them listed, the nonce comes from an old copy of
 	// the directory.

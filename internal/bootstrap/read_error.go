@@ -23,7 +23,7 @@ func (a *Agent) HandleReadError(ctx context.Context, cause error) error {
 		return errors.Join(cause, err)
 	}
 	// A founder's initial data cannot be set aside.
-	if a.directory.record.Identity.IsFounder || !a.hasOtherServingMajority(ctx) {
+	if a.directory.record.Identity.IsFounder || !a.hasOtherServingMajority(a.pollOwnCluster(ctx)) {
 		return fmt.Errorf("%w: its files are kept, because no majority serves without this member; check the disk: %w", replica.ErrReopen, cause)
 	}
 	if err := replica.MarkDamaged(a.directory.fileSystem, a.directory.ReplicaPath); err != nil {
@@ -32,10 +32,28 @@ func (a *Agent) HandleReadError(ctx context.Context, cause error) error {
 	return fmt.Errorf("%w: %w", replica.ErrReopen, cause)
 }
 
-// hasOtherServingMajority reports whether a majority of the voters serves under one leader that is not this member.
-func (a *Agent) hasOtherServingMajority(ctx context.Context) bool {
-	identity := a.directory.record.Identity
-	replies := slices.DeleteFunc(a.pollOwnCluster(ctx), func(r reply) bool { return r.LeaderID == 0 || r.LeaderID == identity.MemberID })
+// checkUnreadableIdentity lets an unreadable identity file count as damaged under the condition of HandleReadError.
+func (a *Agent) checkUnreadableIdentity(ctx context.Context) error {
+	cause := a.directory.readError
+	if cause == nil {
+		return nil
+	}
+	if err := a.config.Environment.Sleep(ctx, readErrorDelay); err != nil {
+		return errors.Join(cause, err)
+	}
+	_, recorded, _ := a.loadMemberFile() // The file only adds peers to ask.
+	if !a.hasOtherServingMajority(selectClusterReplies(a.pollKnownPeers(ctx, recorded.Members), 0)) {
+		return fmt.Errorf("its files are kept, because no majority serves without this member; check the disk: %w", cause)
+	}
+	return nil
+}
+
+// hasOtherServingMajority reports whether replies, a result of selectClusterReplies, show that a majority of the voters
+// serves under one leader that is not this member.
+func (a *Agent) hasOtherServingMajority(replies []reply) bool {
+	replies = slices.DeleteFunc(replies, func(r reply) bool {
+		return r.LeaderID == 0 || r.LeaderID == findMember(r.Members, a.config.Self.URLs).GetID()
+	})
 	if len(replies) == 0 {
 		return false
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -35,6 +36,40 @@ func (e directEnvironment) FetchReports(_ context.Context, peers []bootstrap.Pee
 			}
 		}
 	}
+}
+
+func TestUnreadableIdentityIsRepairedOnlyWhileOtherMajorityServes(t *testing.T) {
+	members := newMembers(t, 3)
+	identities, failed := establishAll(t, members...), members[0]
+	failed.config.Environment = directEnvironment{members: members}
+	require.NoError(t, os.MkdirAll(failed.directory.ReplicaPath, 0o700))
+	markerPath := filepath.Join(failed.directory.ReplicaPath, "repair-needed")
+	establishIdentity := func() (*bootstrap.Identity, error) {
+		directory, err := bootstrap.LoadDirectory(unreadableIdentityFS{}, failed.path)
+		require.NoError(t, err)
+		return bootstrap.NewAgent(directory, failed.config).EstablishIdentity(t.Context())
+	}
+	_, err := establishIdentity()
+	require.ErrorIs(t, err, syscall.EIO)
+	require.NoFileExists(t, markerPath)
+
+	for _, member := range members[1:] {
+		running := &testReplica{applied: identities[0].Members, appliedIndex: 5, isConfirmed: true, leaderID: identities[1].MemberID}
+		require.NoError(t, member.agent.Load().RecordStart(running))
+	}
+	identity, err := establishIdentity()
+	require.NoError(t, err)
+	require.Equal(t, identities[0].MemberID, identity.MemberID)
+	require.FileExists(t, markerPath)
+}
+
+type unreadableIdentityFS struct{ vfs.OS }
+
+func (f unreadableIdentityFS) Open(path string) (vfs.File, error) {
+	if filepath.Base(path) == "identity" {
+		return nil, syscall.EIO
+	}
+	return f.OS.Open(path)
 }
 
 func TestReadErrorIsRepairedOnlyWhileOtherMajorityServes(t *testing.T) {

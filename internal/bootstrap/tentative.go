@@ -53,6 +53,9 @@ func (a *Agent) RecordStop(ctx context.Context, isRemoved bool) (shouldReopen bo
 	return true, a.storeIdentity(successor)
 }
 
+// HasStartedEmpty returns that field of replica.Config.
+func (a *Agent) HasStartedEmpty() bool { return a.directory.record.IsTentative }
+
 // GetTentativeIndex returns the first log index after the list that supplied the id, or zero if the id was ever
 // confirmed. It is safe for concurrent use.
 func (a *Agent) GetTentativeIndex() uint64 { return a.tentativeIndex.Load() }

@@ -42,6 +42,8 @@ type appendWork struct {
 	truncateIndex uint64
 	rotate        bool
 	markComplete  bool
+	// markLoss makes the log record that it lacks synced data. It needs at least one write.
+	markLoss bool
 	// incarnations, if not nil, are stored before writes, of which there is at least one.
 	incarnations []byte
 	// pings are answered after a durable write.
@@ -99,13 +101,23 @@ func (n *Node) stepAppend() bool {
 // writeLog clears work.rotate if the disk has no room for a new file. EraseLog then asks again.
 func (n *Node) writeLog(work *appendWork) error {
 	log := n.config.Log
+	if work.markLoss {
+		if err := log.MarkIncomplete(0, true); err != nil {
+			return err
+		}
+	}
 	if work.incarnations != nil {
 		if err := log.StoreIncarnations(work.incarnations); err != nil {
 			return err
 		}
 	}
 	for _, write := range work.writes {
-		if err := log.Append(write.hardState, write.entries); err != nil {
+		hardState := write.hardState
+		if hardState.GetCommit() == 0 {
+			// A member without a state keeps the commit index of its log, which it needs if its storage returns.
+			hardState = &raftpb.HardState{Term: hardState.Term, Vote: hardState.Vote, Commit: log.GetHardState().Commit}
+		}
+		if err := log.Append(hardState, write.entries); err != nil {
 			return err
 		}
 	}
@@ -165,6 +177,7 @@ func (n *Node) finishAppend(work appendWork) {
 	})
 	if work.incarnations != nil {
 		n.incarnations.durable = work.incarnations
+		n.activateIncarnation()
 	}
 	if work.rotate {
 		n.checkpoints.finishRotation(queue.durableLast.Index)

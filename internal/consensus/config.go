@@ -33,6 +33,9 @@ var (
 	ErrRemoved = errors.New("this member was removed from the cluster")
 	// ErrLogRolledBack reports that the leader holds an acknowledgement for entries that the local log lacks.
 	ErrLogRolledBack = errors.New("the local log lacks acknowledged entries")
+	// ErrIncarnationSuperseded reports that this member has since started on another directory, without taking part in Raft
+	// there. It must start again with an incomplete log.
+	ErrIncarnationSuperseded = errors.New("this member has since started on another data directory")
 	// ErrLogAbandoned reports that the leader's log lacks entries that are committed in the local one.
 	ErrLogAbandoned = errors.New("this member has committed entries without which the cluster has continued")
 	// ErrStateBlocksSnapshot from StateMachine.FetchSnapshot stops the Node so that its state can be dropped.
@@ -48,6 +51,8 @@ type Config struct {
 	MemberID uint64
 	// State is the encoded State of the state machine's checkpoint, or nil if the state machine is empty.
 	State []byte
+	// IsStateDropped reports that State is nil because of ErrStateBlocksSnapshot, so that the log's entries may be removed.
+	IsStateDropped bool
 	// Peers are the members to contact while State is nil.
 	Peers        []membership.Member
 	Log          *wal.Log

@@ -31,7 +31,8 @@ func (n *Node) GetEvidence() (evidence Evidence) {
 }
 
 func (n *Node) hasOriginalLog() bool {
-	return n.applied.Index > 0 && n.config.Log.IsOriginal() && n.config.Log.GetPriorVoterCount() != rejoin.UnknownVoterCount
+	return n.applied.Index > 0 && !n.incarnations.isOutdated && n.config.Log.IsOriginal() &&
+		n.config.Log.GetPriorVoterCount() != rejoin.UnknownVoterCount
 }
 
 // readLastStamp returns false if the log does not hold its last durable entry, as after a snapshot, or cannot be read.

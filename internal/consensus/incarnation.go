@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -25,6 +26,10 @@ type incarnationState struct {
 	field, durable []byte
 	// changeTerm is the term in which the numbers last changed.
 	changeTerm uint64
+	// priorNumber is the highest that this member can have had on this directory before this start.
+	priorNumber uint64
+	// isOutdated reports that this member has since taken part in Raft on another directory, until it is trusted again.
+	isOutdated bool
 }
 
 func (s *incarnationState) encodeField() {
@@ -46,6 +51,10 @@ func getIncarnations(raftMessage *raftpb.Message) []byte {
 func (n *Node) loadIncarnations() error {
 	state := &n.incarnations
 	state.Incarnations = rejoin.NewIncarnations(n.id, n.config.Log.GetIncarnations())
+	state.priorNumber = state.GetOwnNumber()
+	if len(n.config.Log.GetIncarnations()) == 0 {
+		state.priorNumber = n.config.Log.GetPriorWriteUnixNanos()
+	}
 	defer state.encodeField()
 	if n.recovery.IsProbing() || len(n.config.Log.GetIncarnations()) == 0 {
 		// Without stored numbers, c534272 has written the log. It may have recovered it after a return from this
@@ -65,7 +74,27 @@ func (n *Node) loadIncarnations() error {
 		}
 	}
 	state.durable = state.GetEncoding()
+	n.update(n.activateIncarnation)
 	return nil
+}
+
+// activateIncarnation runs before the first vote or acknowledgement. It waits until the number is durable, because the next
+// process would take any other active number for that of another directory.
+func (n *Node) activateIncarnation() {
+	state := &n.incarnations
+	if !n.recovery.IsProbing() && bytes.Equal(state.durable, state.GetEncoding()) && state.Activate() {
+		state.encodeField()
+		n.queueIncarnations()
+	}
+}
+
+// isOtherDirectory reports whether the incarnation with activeNumber has run on another directory.
+func (n *Node) isOtherDirectory(activeNumber uint64) bool {
+	state := &n.incarnations
+	if len(n.config.Log.GetIncarnations()) == 0 {
+		return activeNumber > state.priorNumber
+	}
+	return activeNumber != 0 && activeNumber != state.priorNumber
 }
 
 func (n *Node) raiseIncarnation(lowerBound uint64) {
@@ -82,18 +111,28 @@ func (n *Node) queueIncarnations() {
 func (n *Node) mergeIncarnations(from uint64, encoded []byte) (isAdmitted bool) {
 	state := &n.incarnations
 	result := state.Merge(from, encoded, n.applied.Membership.IsRemoved)
-	if result.SupersedingNumber != 0 {
-		if !n.recovery.IsProbing() {
-			n.fail(fmt.Errorf("member %x knows that this member has since run on another data directory: %w",
-				from, ErrLogRolledBack))
-			return false
-		}
+	isOutdated := n.isOtherDirectory(result.OtherActiveNumber)
+	switch {
+	case result.SupersedingNumber == 0:
+	case n.recovery.IsProbing():
 		n.raiseIncarnation(result.SupersedingNumber)
+	case isOutdated:
+		n.fail(fmt.Errorf("member %x knows that this member has since run on another data directory: %w", from, ErrLogRolledBack))
+		return false
+	default:
+		n.fail(fmt.Errorf("member %x reports: %w", from, ErrIncarnationSuperseded))
+		return false
+	}
+	if isOutdated && n.recovery.IsProbing() && !state.isOutdated {
+		state.isOutdated, n.appends.pending.markLoss = true, true
+		n.queueIncarnations()
 	}
 	if result.IsChanged || result.SupersedingNumber != 0 {
 		state.encodeField()
-		state.changeTerm = n.term
 		n.queueIncarnations()
+	}
+	if result.HasNewNumber || result.SupersedingNumber != 0 {
+		state.changeTerm = n.term
 		n.recovery.RestartRound(n.now)
 	}
 	if result.IsSenderSuperseded {

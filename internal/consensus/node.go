@@ -133,12 +133,9 @@ func New(config Config) (*Node, error) {
 		stopped:           make(chan struct{}),
 		now:               config.Clock.ReadMonotonic(),
 	}
-	state := State{Membership: membership.New(config.Peers)}
-	if config.State != nil {
-		var err error
-		if state, err = decodeState(config.State); err != nil {
-			return nil, err
-		}
+	state, err := loadState(config)
+	if err != nil {
+		return nil, err
 	}
 	floor, hasFloor := getDroppedStateFloor(config.Log, state)
 	loaded, err := alignLog(config.Log, state)

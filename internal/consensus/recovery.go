@@ -61,9 +61,11 @@ func (n *Node) buildReport() rejoin.Report {
 		CanJump:   n.canJump.Load(),
 		Rules:     rules,
 
-		AppliedEpoch:    n.applied.getEpoch(),
-		PriorVoterCount: n.config.Log.GetPriorVoterCount(),
-		EndUptime:       n.getOriginalEndUptime(),
+		AppliedEpoch:      n.applied.getEpoch(),
+		DetachedLast:      n.findDetachedEntry(),
+		AwaitsAttestation: n.recovery.IsProbing() && n.canAttestDisk(),
+		PriorVoterCount:   n.config.Log.GetPriorVoterCount(),
+		EndUptime:         n.getOriginalEndUptime(),
 
 		HasUnsyncedIncarnations: !bytes.Equal(n.incarnations.durable, n.incarnations.GetEncoding()),
 	}
@@ -72,6 +74,7 @@ func (n *Node) buildReport() rejoin.Report {
 func (n *Node) executeDecision(decision rejoin.Decision) {
 	n.raiseTerm(decision.MinTerm)
 	if decision.IsFloorSet {
+		n.activateIncarnation()
 		n.election.HandleRejoin(n.now)
 		n.checkCaughtUp()
 	}
@@ -86,6 +89,8 @@ func (n *Node) checkCaughtUp() {
 
 func (n *Node) markTrusted() {
 	n.recovery.MarkTrusted()
+	n.incarnations.isOutdated = false
+	n.activateIncarnation()
 	n.appends.pending.markComplete = true
 	n.appendSignal.notify()
 	n.publishStatus()

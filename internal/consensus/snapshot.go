@@ -168,7 +168,14 @@ func (n *Node) mayBeGivenUp(fetched State) bool {
 func (n *Node) installSnapshot(state State) bool {
 	n.maintenanceMutex.Lock()
 	defer n.maintenanceMutex.Unlock()
-	err := n.config.StateMachine.InstallSnapshot(state.isProvisional())
+	var err error
+	if n.GetAppliedIndex() == 0 && !n.config.Log.IsVerified() {
+		// Until now, the storage that belongs to this log could have returned.
+		err = RecordDataLoss(n.config.Log)
+	}
+	if err == nil {
+		err = n.config.StateMachine.InstallSnapshot(state.isProvisional())
+	}
 	var loaded loadedLog
 	if err == nil {
 		loaded, err = alignLog(n.config.Log, state)

@@ -36,11 +36,44 @@ type loadedLog struct {
 	hasLostEntries bool
 }
 
-// getDroppedStateFloor returns the last position of a verified log whose state was dropped.
+// getDroppedStateFloor returns the last position of a verified log whose state was dropped or is missing.
 func getDroppedStateFloor(log *wal.Log, state State) (floor logentry.Position, hasFloor bool) {
 	lastIndex, _ := log.LastIndex()
 	lastTerm, err := log.Term(lastIndex)
 	return logentry.Position{Term: lastTerm, Index: lastIndex}, log.IsVerified() && state.Index == 0 && lastIndex > 0 && err == nil
+}
+
+// findLastEntry returns the position of the last entry, or zero if the log holds none.
+func findLastEntry(log *wal.Log) (last logentry.Position) {
+	firstIndex, _ := log.FirstIndex()
+	if lastIndex, _ := log.LastIndex(); lastIndex >= firstIndex {
+		last.Index = lastIndex
+		last.Term, _ = log.Term(lastIndex)
+	}
+	return last
+}
+
+// loadState returns the state from which the log continues. If the storage is missing or older than the log's first
+// entry, that state is empty. The log then keeps its entries until a snapshot replaces them: they can be the only copy of
+// acknowledged writes, and the storage may return.
+func loadState(config Config) (state State, err error) {
+	state = State{Membership: membership.New(config.Peers)}
+	if config.State != nil {
+		if state, err = decodeState(config.State); err != nil {
+			return State{}, err
+		}
+	}
+	firstIndex, _ := config.Log.FirstIndex()
+	switch last := findLastEntry(config.Log); {
+	case last.Index == 0 || state.Index > 0 && firstIndex <= state.Index+1:
+		return state, nil
+	case config.IsStateDropped && state.Index == 0:
+		// The snapshot needs the space. The log keeps its last position, so a restart finds the same floor.
+		return state, removeEntries(config.Log, last)
+	default:
+		config.Logger.Warn(missingStorageReason, "checkpointIndex", state.Index, "firstLogIndex", firstIndex)
+		return State{Membership: membership.New(state.Membership.Members)}, nil
+	}
 }
 
 // removeEntries leaves only the hard state of log, which then ends at last.
@@ -55,6 +88,10 @@ func removeEntries(log *wal.Log, last logentry.Position) error {
 // alignLog makes log continue from state. A checkpoint can be ahead of the log, because a snapshot is installed,
 // and a committed entry applied, without waiting for the local log.
 func alignLog(log *wal.Log, state State) (loadedLog, error) {
+	if lastIndex, _ := log.LastIndex(); state.Index == 0 && lastIndex > 0 {
+		// raftStorage presents the log to Raft as an empty one.
+		return loadedLog{}, nil
+	}
 	loaded, err := alignEntries(log, state)
 	if err != nil {
 		return loaded, err
@@ -64,10 +101,6 @@ func alignLog(log *wal.Log, state State) (loadedLog, error) {
 }
 
 func alignEntries(log *wal.Log, state State) (loadedLog, error) {
-	if floor, hasFloor := getDroppedStateFloor(log, state); hasFloor {
-		// The log stays complete, so a restart finds the same floor. raftStorage presents it to Raft as an empty one.
-		return loadedLog{}, removeEntries(log, floor)
-	}
 	firstIndex, _ := log.FirstIndex()
 	loaded := loadedLog{
 		last:           state.getLastPosition(),

@@ -156,6 +156,7 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 		AssumesNoDiskSnapshots: n.config.AssumeNoDiskSnapshots,
 
 		IsFoundedEmpty:    identity.IsFoundedEmpty,
+		HasStartedEmpty:   n.agent.HasStartedEmpty(),
 		StartRevision:     kv.Revision(identity.Cluster.StartRevision),
 		HeartbeatInterval: n.config.HeartbeatInterval,
 		ElectionTimeout:   n.config.ElectionTimeout,

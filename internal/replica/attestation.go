@@ -37,9 +37,16 @@ func (r *Replica) GetAttestEvidence() *historypb.AttestEvidence {
 
 // formatAdvice returns what ends wait. The command comes last, so that it can be copied.
 func (r *Replica) formatAdvice(wait consensus.Wait) string {
+	if wait.Obstacle == rejoin.ObstacleNoStorage {
+		return fmt.Sprintf("%s: put back the directory replica/storage of that member, and restart it. "+
+			"Only if that directory is lost, try a rescue from that member, and then move its data directory away", wait.Obstacle)
+	}
 	advice, lossCondition := "start the unreachable members or, ", "they are lost for good"
 	if wait.HearsAllVoters {
 		advice, lossCondition = "", "no other member's disk can be attested"
+	}
+	if wait.AttestablePeers != "" && !wait.IsForDisk {
+		advice += "first follow the advice of " + wait.AttestablePeers + ", which can end this wait without a loss; then, "
 	}
 	var lossRemedy string
 	switch wait.Obstacle {
@@ -52,6 +59,10 @@ func (r *Replica) formatAdvice(wait consensus.Wait) string {
 	}
 	formatCommand := func(flag string) string {
 		return fmt.Sprintf("run: revctl member attest %s --endpoints %s", flag, cmp.Or(r.config.ClientURLs...))
+	}
+	if wait.IsForDisk && !wait.IsDiskOriginal {
+		return fmt.Sprintf("%sif its directory, which was copied, moved or modified, has all of its last run (if not, and %s, %s), %s --latest-copy",
+			advice, lossCondition, lossRemedy, formatCommand("--disk-not-restored"))
 	}
 	if wait.IsForDisk {
 		return fmt.Sprintf("%sif its disk was not restored from a copy (if it was, and %s, %s), %s",

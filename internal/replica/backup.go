@@ -37,7 +37,9 @@ func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer, reportSize 
 	}
 	appliedIndex, publishedRevision := r.node.GetAppliedIndex(), r.node.GetPublishedRevision()
 	snapshot, err := r.machine.acquireSnapshot()
-	if err != nil {
+	if err != nil && appliedIndex == 0 {
+		return errors.New("this member has no data")
+	} else if err != nil {
 		return err
 	}
 	defer snapshot.Release()
@@ -48,7 +50,10 @@ func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer, reportSize 
 	tail, err := consensus.NewEmptyTail(metadata.ConsensusState)
 	if err == nil && isRescue {
 		snapshot.DisableRepair() // This may be the last copy.
-		err = tail.ExtendToEnd(r.node.CaptureLog())
+		// Without an applied index, the log does not continue the checkpoint.
+		if appliedIndex > 0 {
+			err = tail.ExtendToEnd(r.node.CaptureLog())
+		}
 		if err == nil && tail.LastIndex < appliedIndex {
 			err = fmt.Errorf("the log ends at index %d, below the applied index %d; keep this member running, and repeat the command", tail.LastIndex, appliedIndex)
 		}
@@ -95,9 +100,6 @@ func (r *Replica) prepareBackup(ctx context.Context, isRescue bool) error {
 			return err
 		}
 		return r.waitForCheckpoint(ctx)
-	}
-	if r.node.GetAppliedIndex() == 0 {
-		return errors.New("this member has no data")
 	}
 	checkpointContext, cancel := context.WithTimeout(ctx, rescueCheckpointTimeout)
 	defer cancel()

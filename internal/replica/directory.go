@@ -41,6 +41,12 @@ func (d directory) getStagingPath() string     { return filepath.Join(d.root, st
 // getDroppedPath returns the name that the engine's directory has while it is removed.
 func (d directory) getDroppedPath() string { return filepath.Join(d.root, storageName, "dropped") }
 
+// removeDroppedDirectory reports whether there was one. After a crash, the storage counts as missing instead.
+func (d directory) removeDroppedDirectory() (existed bool, err error) {
+	_, err = d.fileSystem.List(d.getDroppedPath())
+	return err == nil, d.fileSystem.Remove(d.getDroppedPath())
+}
+
 // MarkDamaged makes the next Open of the replica in dataDirectory set its data aside, or refuse if it is the only voter's.
 func MarkDamaged(fileSystem vfs.FS, dataDirectory string) error {
 	return directory{fileSystem, dataDirectory}.markDamaged()

@@ -21,8 +21,15 @@ func (r *Replica) detectLostLog(state []byte) error {
 	if err != nil || state == nil {
 		return err
 	}
+	if r.config.HasStartedEmpty && len(r.log.GetIncarnations()) == 0 && !r.log.IsOriginal() {
+		// c534272 stores no incarnations, and no record of a catch-up that it has not finished.
+		if err := consensus.RecordDataLoss(r.log); err != nil {
+			return err
+		}
+	}
 	tail, err := consensus.NewEmptyTail(state)
 	firstIndex, _ := r.log.FirstIndex()
+	lastIndex, _ := r.log.LastIndex()
 	isEmpty := r.log.GetHardState().GetTerm() == 0 && !r.isSoleVoter(state)
 	if err != nil || !isEmpty && firstIndex <= tail.CheckpointIndex+1 {
 		return err
@@ -33,6 +40,10 @@ func (r *Replica) detectLostLog(state []byte) error {
 		}
 	}
 	r.hasLostLog.Store(true)
+	if lastIndex >= firstIndex {
+		// The log is kept, and is complete again if the storage that it continues returns.
+		return nil
+	}
 	return r.directory.createMarker(lostLogMarkerName)
 }
 

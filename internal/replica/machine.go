@@ -43,6 +43,8 @@ type machine struct {
 	directory directory
 	store     *mvcc.Store
 	hasLeader func() bool
+	// isStateDropped reports that the last run has ended with dropState.
+	isStateDropped bool
 	// lastElapsed is the elapsed time of the last batch, or negative if none was applied since the state was loaded.
 	lastElapsed time.Duration
 
@@ -67,7 +69,8 @@ func openMachine(config Config, dataDirectory directory, hub *watch.Hub) (*machi
 	if err := snapshot.Recover(m.directory.fileSystem, m.directory.getStagingPath(), m.directory.getEnginePath()); err != nil {
 		return nil, nil, err
 	}
-	if err := m.directory.fileSystem.Remove(m.directory.getDroppedPath()); err != nil {
+	var err error
+	if m.isStateDropped, err = m.directory.removeDroppedDirectory(); err != nil {
 		return nil, nil, err
 	}
 	metadata, err := m.openEngine()

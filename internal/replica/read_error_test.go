@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"log/slog"
 	"strings"
 	"syscall"
@@ -54,6 +55,47 @@ func TestReadErrorInOpenKeepsData(t *testing.T) {
 		require.ErrorIs(t, err, vfs.ErrUnreadable, directoryName)
 		disk.SetHook(nil)
 		requireStoredState(t, disk, 3)
+	}
+}
+
+func TestUnlistableDirectoryIsReadError(t *testing.T) {
+	disk := memfs.New(1)
+	r, err := openFirstMember(disk, 3, true)
+	require.NoError(t, err)
+	require.NoError(t, r.Close())
+	config := r.config
+	for _, path := range []string{"/data/log", "/data/storage/live"} {
+		config.FS, config.IsFounder = unlistableFS{disk, path}, false
+		_, err = Open(config)
+		require.ErrorIs(t, err, vfs.ErrUnreadable, path)
+		require.NoError(t, vfs.SyncTree(config.FS, "/data"))
+	}
+}
+
+type unlistableFS struct {
+	vfs.FS
+	path string
+}
+
+func (f unlistableFS) List(path string) ([]string, error) {
+	if path == f.path {
+		return nil, syscall.EIO
+	}
+	return f.FS.List(path)
+}
+
+func TestUnfinishedCatchUpOfPreviousReleaseCannotBeAttested(t *testing.T) {
+	for _, hasStartedEmpty := range []bool{false, true} {
+		disk := memfs.New(1)
+		r, err := openFirstMember(disk, 3, true)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(r.Close(), disk.Remove("/data/log/incarnations-0"), disk.Remove("/data/log/incarnations-1")))
+		config := r.config
+		config.IsFounder, config.HasStartedEmpty, config.Registerer = false, hasStartedEmpty, prometheus.NewRegistry()
+		r, err = Open(config)
+		require.NoError(t, err)
+		require.Equal(t, hasStartedEmpty, r.log.MayLackSyncedData())
+		require.NoError(t, r.Close())
 	}
 }
 

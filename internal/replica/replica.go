@@ -54,6 +54,8 @@ type Config struct {
 	Members []*pb.Member
 	// IsFounder is true only until Open has succeeded once: a founder that loses its data must not found again.
 	IsFounder bool
+	// HasStartedEmpty reports that the member has started without a state, and has not served since.
+	HasStartedEmpty bool
 	// IsFoundedEmpty lets a founder create its founding state again if that is damaged.
 	IsFoundedEmpty bool
 	// StartRevision, if not zero, is the revision to which a founder advances its initial data.
@@ -134,7 +136,10 @@ func Open(config Config) (*Replica, error) {
 	r.putRetries.getLimitBytes = func() int64 { return r.GetStore().GetPutUsage().LimitBytes }
 	r.putRetries.maxBytes = config.Memory.GetBytes(membudget.PendingWrites)
 	err := r.open()
-	if isDamage(err) && !errors.Is(err, vfs.ErrUnreadable) {
+	if !isDamage(err) {
+		// A file that cannot be listed, opened or removed is damaged like one that cannot be read.
+		err = vfs.WrapDamage(err, storage.ErrCorrupt)
+	} else if !errors.Is(err, vfs.ErrUnreadable) {
 		if err = r.quarantineData(err); err == nil {
 			err = r.open()
 		}
@@ -200,6 +205,7 @@ func (r *Replica) open() (err error) {
 	r.node, err = consensus.New(consensus.Config{
 		MemberID:          r.config.MemberID,
 		State:             state,
+		IsStateDropped:    r.machine.isStateDropped,
 		Peers:             members,
 		Log:               r.log,
 		StateMachine:      r.machine,
@@ -239,7 +245,8 @@ func (r *Replica) quarantineData(cause error) error {
 			return err
 		}
 		if r.isSoleVoter(state) {
-			return fmt.Errorf("no other voter has a copy of the data; restore a backup: %w", cause)
+			return fmt.Errorf("no other voter has a copy of the data; if a learner has one, rescue it with "+
+				`"revctl snapshot save --without-quorum", and otherwise restore a backup: %w`, cause)
 		}
 	}
 	if r.config.WaitForRepairSource != nil && !r.config.IsFounder {
@@ -298,6 +305,8 @@ func (r *Replica) HandleFailure(failure error) error {
 		err = r.directory.markDamaged()
 	case errors.Is(failure, consensus.ErrLogRolledBack):
 		err = consensus.RecordDataLoss(r.log)
+	case errors.Is(failure, consensus.ErrIncarnationSuperseded):
+		err = r.log.SetComplete(false)
 	case errors.Is(failure, consensus.ErrLogAbandoned):
 		return fmt.Errorf("%w. Its files are kept. To save its writes, start it where no other member reaches it, and run: "+
 			"revctl snapshot save --without-quorum. To rejoin, move its data directory away", failure)

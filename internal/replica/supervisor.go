@@ -207,7 +207,7 @@ func (r *Replica) updateProblems(view clusterView) {
 	case wait.Reason == "":
 	case wait.Obstacle == rejoin.ObstacleNoData && view.AppliedIndex == 0 && len(view.voterIDs) == 1:
 		problems = append(problems, "this member has no data and knows no other member; if it was the only one, restore a backup")
-	case wait.HearsAllVoters && view.now < r.supervisor.adviceTime:
+	case wait.HearsAllVoters && wait.Obstacle != rejoin.ObstacleNoStorage && view.now < r.supervisor.adviceTime:
 		problems = append(problems, wait.Reason)
 	default:
 		problems = append(problems, wait.Reason+"; "+r.formatAdvice(wait))

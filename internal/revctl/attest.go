@@ -23,35 +23,42 @@ type attestTarget struct {
 
 func (a *app) newAttestCommand() *cobra.Command {
 	var statement historypb.AttestRequest
+	var isLatestCopy bool
 	command := &cobra.Command{
 		Use:   "attest --endpoints URLS (--disk-not-restored | --members-lost)",
 		Short: "Let members vote that wait for unreachable members",
 		Long: "Let members vote that wait for unreachable members, because they cannot prove that their disks are the ones\n" +
 			"they last wrote. A false statement can lose acknowledged writes.\n" +
-			"With several endpoints, it checks each disk, and refuses a statement that the evidence contradicts.\n" +
-			"With one endpoint, it accepts a copied directory too.\n" +
+			"It checks each disk, and refuses a statement that the evidence contradicts.\n" +
+			"With one endpoint and --latest-copy, it accepts a copied directory too.\n" +
 			"If --members-lost may lose writes, the revision jumps and all watches end as compacted.",
 		Args: requireArguments(0, 0),
 		// The usual selection of endpoints would wait for the quorum that is missing.
 		PreRun: func(*cobra.Command, []string) { a.connection.isWithoutQuorum = true },
 	}
 	flags := command.Flags()
-	flags.BoolVar(&statement.DiskNotRestored, "disk-not-restored", false, "no data directory was restored from a copy")
+	flags.BoolVar(&statement.DiskNotRestored, "disk-not-restored", false, "no data directory was restored from a copy, and the disks honor fsync")
 	flags.BoolVar(&statement.MembersLost, "members-lost", false,
 		"the unreachable members are permanently lost, with any writes that only they held")
+	flags.BoolVar(&isLatestCopy, "latest-copy", false,
+		"the directory of the only endpoint was copied, moved or modified, and has all of the member's last run")
 	command.MarkFlagsOneRequired("disk-not-restored", "members-lost")
 	command.RunE = a.runConnected(func(ctx context.Context, _ []string) error {
 		if endpoints := a.connection.listEndpoints(); len(endpoints) == 1 {
-			return a.attestMember(ctx, endpoints[0], &statement)
+			return a.attestMember(ctx, endpoints[0], &statement, isLatestCopy)
 		}
 		return a.attestCluster(ctx, &statement)
 	})
 	return command
 }
 
-func (a *app) attestMember(ctx context.Context, endpoint string, statement *historypb.AttestRequest) error {
+func (a *app) attestMember(ctx context.Context, endpoint string, statement *historypb.AttestRequest, isLatestCopy bool) error {
 	question := "A false statement can lose acknowledged writes. Attest for " + endpoint + "?"
 	if target := a.listAttestTargets(ctx)[0]; statement.DiskNotRestored && target.isContradicted() {
+		if !isLatestCopy {
+			return fmt.Errorf("nothing was attested: the log of %s was %s. If it is an earlier copy, it lacks writes: follow \"revctl status\". "+
+				"If it was copied after the member's last run, add --latest-copy", endpoint, target.describeDisk())
+		}
 		question = "The member's log was " + target.describeDisk() + ". " + question
 	}
 	if err := a.requestConfirmation(ctx, question); err != nil {
@@ -68,13 +75,18 @@ func (a *app) attestMember(ctx context.Context, endpoint string, statement *hist
 // attestCluster makes the statement about the disks first, so that no write is given up if that suffices.
 func (a *app) attestCluster(ctx context.Context, statement *historypb.AttestRequest) error {
 	targets := a.listAttestTargets(ctx)
+	isServing := !slices.ContainsFunc(targets, attestTarget.isWaiting) && a.hasQuorumEndpoint(ctx)
+	if !isServing {
+		// The search for a quorum has taken --dial-timeout, in which a wait can have begun.
+		targets = a.listAttestTargets(ctx)
+	}
 	fmt.Fprint(a.stderr, formatAttestTargets(targets))
 	if !slices.ContainsFunc(targets, attestTarget.isWaiting) {
-		return errors.New("no member at --endpoints waits for a statement; see \"revctl status\"")
+		return describeMissingWait(targets, isServing)
 	}
 	if index := slices.IndexFunc(targets, attestTarget.isContradicted); index >= 0 && statement.DiskNotRestored {
 		return fmt.Errorf("nothing was attested: the log of %s was %s. If it is an earlier copy, omit that endpoint. "+
-			"If it was copied after the member had stopped, attest with only that endpoint",
+			"If it was copied after the member had stopped, attest with only that endpoint and --latest-copy",
 			targets[index].endpoint, targets[index].describeDisk())
 	}
 	if err := a.requestConfirmation(ctx, describeAttestRisk(targets, statement)+" Attest?"); err != nil {
@@ -104,6 +116,21 @@ func (a *app) attestCluster(ctx context.Context, statement *historypb.AttestRequ
 	}
 	return errors.Join(fmt.Errorf("%s accepted the statement, but no majority serves within %s (--dial-timeout); see \"revctl status\"",
 		formatCount(len(attestedEndpoints), "member"), a.connection.dialTimeout), errors.Join(refusals...))
+}
+
+// describeMissingWait returns the error for targets of which none reports a wait.
+func describeMissingWait(targets []attestTarget, isServing bool) error {
+	if isServing {
+		return errors.New("no member at --endpoints waits for a statement, and the cluster serves")
+	}
+	errs := []error{errors.New("no majority serves, but no member at --endpoints has reported a wait. A member does so " +
+		"after five election timeouts without a leader, so repeat the command; see \"revctl status\"")}
+	for _, target := range targets {
+		if target.evidence == nil {
+			errs = append(errs, fmt.Errorf("%s gave no evidence: if it runs c534272, attest with only that endpoint", target.endpoint))
+		}
+	}
+	return errors.Join(errs...)
 }
 
 func (a *app) listAttestTargets(ctx context.Context) []attestTarget {

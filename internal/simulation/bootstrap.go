@@ -50,7 +50,7 @@ func (p *process) openReplica(identity *bootstrap.Identity, path string, repairE
 	m.cluster.observeIdentity(m, identity)
 	config := p.buildConfig(identity, path)
 	config.WaitForRepairSource = func(error) error { return repairError }
-	config.IsReachable = true
+	config.IsReachable, config.HasStartedEmpty = true, p.agent.HasStartedEmpty()
 	config.ListForgottenMembers = p.agent.ListForgottenMembers
 	config.AssumesNoDiskSnapshots = m.cluster.assumesNoSnapshots && !m.mayUseSnapshots
 	p.replica, err = replica.Open(config)

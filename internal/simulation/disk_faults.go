@@ -127,6 +127,9 @@ func (c *cluster) eraseLogTail(m *member) {
 			}
 			// The two tags are specified in docs/formats/wal.md.
 			if bytes.HasPrefix(content, []byte("RVWG")) {
+				// Within wal.ChangeTimeTolerance of the last remaining group, this is a torn write to every observer.
+				m.clockOffset += minCopyAge
+				defer func() { m.clockOffset -= minCopyAge }()
 				clear(content[c.random.IntN(max(1, bytes.Index(content, []byte("STOP")))):])
 				return vfs.WriteFile(m.disk, filePath, content)
 			}
@@ -137,7 +140,7 @@ func (c *cluster) eraseLogTail(m *member) {
 
 // copyDisk returns a function that restores the copy, no sooner than minCopyAge from now. Some copies include the member file.
 func (c *cluster) copyDisk(m *member) (restore func()) {
-	if m.isCorrupted || m.process == nil && c.clusterID != 0 {
+	if m.isCorrupted || m.isStorageHidden || m.process == nil && c.clusterID != 0 {
 		return func() {}
 	}
 	// The restored member acts on the voters that its copy lists.

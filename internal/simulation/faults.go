@@ -39,7 +39,7 @@ var faultKinds = []func(*cluster, *member){
 	(*cluster).rollBackDisk, (*cluster).rollBackInsideQuorum, (*cluster).eraseDisk, (*cluster).corruptDisk,
 	(*cluster).restoreCopyOfEarlierVoters, (*cluster).eraseLog, (*cluster).eraseLogTail, (*cluster).moveAndReturn,
 	(*cluster).changeMembership, (*cluster).disruptMembershipChange, (*cluster).replaceMember, (*cluster).transferLeadership,
-	(*cluster).slowDownMember,
+	(*cluster).slowDownMember, (*cluster).hideStorage,
 }
 
 // runRandomFaults enables a random subset of the faults, because some faults mask the bugs that others expose.

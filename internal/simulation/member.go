@@ -79,6 +79,8 @@ type member struct {
 	isRestored, knowsOfLoss bool
 	// isSuperseded reports that the data is a verified directory which the member had left, until it starts unverified.
 	isSuperseded bool
+	// hasStartedElsewhere reports that the member has ever run on an empty directory in place of its own.
+	hasStartedElsewhere bool
 	// mayUseSnapshots exempts the member from settings.assumesNoSnapshots.
 	mayUseSnapshots bool
 	// maxDurablePosition is the most recent end that the member's synced log has ever had.
@@ -91,6 +93,10 @@ type member struct {
 	restoreActions []func()
 	// maxVoterCount is the most voters of any membership that was replaced since the member was last trusted and current.
 	maxVoterCount int
+	// transferCount counts the snapshots that the member has started to fetch.
+	transferCount int
+	// isStorageHidden is set from hideStorage until the storage returns.
+	isStorageHidden bool
 	// hasDamagedIdentity is a corruption that outlasts a repair of the replica.
 	hasDamagedIdentity bool
 }
@@ -254,6 +260,7 @@ func (m *member) handleExit(err error) {
 	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.ENOSPC):
 	case errors.Is(err, replica.ErrReopen) && m.hasLostData && !errors.Is(err, consensus.ErrLogRolledBack):
 	case errors.Is(err, replica.ErrReopen) && m.isSuperseded:
+	case errors.Is(err, consensus.ErrIncarnationSuperseded) && m.hasStartedElsewhere:
 	case errors.As(err, new(bootstrap.RejectionError)) && !c.isMember(m):
 	default:
 		c.reportViolation("member %d failed: %w", m.id, err)

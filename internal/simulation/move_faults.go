@@ -30,7 +30,7 @@ func (c *cluster) moveToOtherMachine(m *member) (returnToOriginal func()) {
 // moveAndReturn returns m to its original machine once it has rejoined from another one.
 func (c *cluster) moveAndReturn(m *member) {
 	isIntact := func() bool {
-		return m.process != nil && m.process.lastStatus.IsTrusted && !m.hasLostData && !m.isCorrupted
+		return m.process != nil && m.process.lastStatus.IsTrusted && !m.hasLostData && !m.isStorageHidden && !m.isCorrupted
 	}
 	// An attestation and the assumption of no snapshots both admit a member without the peers that must remember it.
 	if !c.isFounded() || !isIntact() || c.assumesNoSnapshots {

@@ -75,7 +75,7 @@ func (p *process) Send(to uint64, prefix []byte, payloads ...[]byte) bool {
 		return c.drawPercent(50)
 	}
 	if n.emptiesProbes && target.member.isLost {
-		message = removeEntries(message)
+		message = removeProbeEntries(message, target.lastStatus.CommitIndex)
 	}
 	n.applyConditions(route, message)
 	from, discardCount := p.raftID, n.discardCounts[route]
@@ -105,9 +105,10 @@ func (p *process) Send(to uint64, prefix []byte, payloads ...[]byte) bool {
 	return true
 }
 
-func removeEntries(encoded []byte) []byte {
+// removeProbeEntries changes only an append that its receiver answers with commitIndex in any case.
+func removeProbeEntries(encoded []byte, commitIndex uint64) []byte {
 	message := decodeRaftMessage(encoded)
-	if message == nil {
+	if message == nil || message.GetIndex() >= commitIndex {
 		return encoded
 	}
 	message.Entries = nil
@@ -241,6 +242,7 @@ func (s *remoteSource) OpenSession(ctx context.Context, minIndex uint64) (_ snap
 		s.Session, err = snapshot.NewLocalSource(s.sender.replica).OpenSession(ctx, minIndex)
 	}
 	if err == nil {
+		s.receiver.member.transferCount++
 		s.receiver.member.cluster.recordEvent("snapshot transfer", "from member %d to member %d", s.sender.member.id, s.receiver.member.id)
 	}
 	return s, err

@@ -101,7 +101,7 @@ func (c *cluster) followAdvice() (hasActed bool) {
 func (c *cluster) checkRescueAdvice() {
 	voterIDs := c.membership.ListVoterIDs()
 	intactVoters := slices.DeleteFunc(c.listSurvivors(), func(m *member) bool {
-		// A torn write leaves the same bytes as a lost tail.
+		// Without the time of its header, a torn write cannot be told from a lost tail.
 		isTorn := m.hasAdvice("ends in an incomplete write")
 		return m.hasLostData || m.isCorrupted || isTorn || !slices.Contains(voterIDs, m.raftID)
 	})

@@ -138,6 +138,10 @@ var scriptedBugs = []plantedBug{
 	{"GivenUpAdditionBlocksNoRestart", []edit{
 		{"bootstrap/memberfile.go", "current.compareTo(f.content.listVersion) < 0", "current.AppliedIndex < f.content.AppliedIndex"},
 	}, "no progress"},
+	{"StartWithoutStorageLosesNoWrite", []edit{{"consensus/storage.go", "config.IsStateDropped && ", ""}}, "put back the directory"},
+	{"RebootedOriginalMachineCannotBeAttested", []edit{
+		{"consensus/incarnation.go", "isOutdated && n.recovery.IsProbing()", "false"},
+	}, "accepts the attestation"},
 	{"GivenUpRemovalStopsNoSurvivor", []edit{{"consensus/epoch.go", "content.RemainingVoterIDs != nil || ", ""}}, "stopped as removed"},
 	{"WithoutSnapshotsDetectsRestoredFiles", []edit{
 		{"wal/origin.go", "> ChangeTimeTolerance", "> time.Hour"},

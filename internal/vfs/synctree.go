@@ -9,10 +9,11 @@ import (
 
 // SyncTree makes the file at path durable, or the directory at path with everything below it. It does not sync the
 // name of path itself. A missing path is not an error.
+// It skips what is too damaged to be listed or opened, which a reader reports in turn.
 func SyncTree(fileSystem FS, path string) error {
 	names, err := fileSystem.List(path)
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, fs.ErrNotExist), IsUnreadable(err):
 		return nil
 	case errors.Is(err, syscall.ENOTDIR):
 		return syncFile(fileSystem, path)
@@ -29,7 +30,9 @@ func SyncTree(fileSystem FS, path string) error {
 
 func syncFile(fileSystem FS, path string) error {
 	file, err := fileSystem.Open(path)
-	if err != nil {
+	if IsUnreadable(err) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())

@@ -91,10 +91,15 @@ var ErrUnreadable = errors.New("data is unreadable")
 // WrapDamage returns err, which is that of a read, joined with ErrUnreadable and errCorrupt if the device or the file
 // system has reported that the data is damaged.
 func WrapDamage(err, errCorrupt error) error {
-	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errDamagedStructure) {
+	if IsUnreadable(err) {
 		return fmt.Errorf("%w: %w, or %w", err, ErrUnreadable, errCorrupt)
 	}
 	return err
+}
+
+// IsUnreadable reports whether err means that a sector or a structure of the file system may be damaged.
+func IsUnreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errDamagedStructure)
 }
 
 // IsDiskFull reports whether err means that the file system, or the user's quota on it, has no space left.

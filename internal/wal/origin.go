@@ -49,7 +49,7 @@ func (l *Log) compareDirectoryRecord() (expected string, isEqual bool, err error
 		return "", false, err
 	}
 	recorded, err := vfs.ReadFile(l.fs, l.options.OriginPath)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || vfs.IsUnreadable(err) {
 		err = nil
 	}
 	return expected, string(recorded) == expected, err

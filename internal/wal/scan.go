@@ -16,7 +16,7 @@ type fileScan struct {
 	endOffset  int64        // after the last intact group
 	// hasEndMarker is true if no group was completed after the last intact one.
 	hasEndMarker bool
-	// markerTime is the wall time in the end marker, or the zero time.
+	// markerTime is the wall time in the end marker or in the header of a torn group, or the zero time.
 	markerTime time.Time
 }
 
@@ -40,6 +40,9 @@ func (s *fileScan) decodeContent(content []byte) error {
 			header.payloadChecksum != computeChecksum(content[start:][:header.payloadBytes]) {
 			s.hasEndMarker = hasTag(content, endMagic, sequence, s.endOffset)
 			s.markerTime = decodeMarkerTime(content, sequence, s.endOffset)
+			if header != nil {
+				s.markerTime = time.Unix(0, int64(header.wallUnixNanos))
+			}
 			return cmp.Or(s.checkNoLaterGroup(content), s.checkNotTruncated(cmp.Or(header, s.lastHeader)))
 		}
 		s.lastHeader, s.lastOffset, s.endOffset = header, s.endOffset, start+int64(header.payloadBytes)

@@ -18,7 +18,7 @@ import (
 // runSuggestedAttest waits until "revctl status" suggests statement for member, and runs the command that it prints.
 func (c *testCluster) runSuggestedAttest(member *localcluster.Member, statement string) {
 	c.T.Helper()
-	pattern := regexp.MustCompile(`(?m)run: revctl (member attest ` + statement + ` --endpoints ` + regexp.QuoteMeta(member.ClientURL) + `)$`)
+	pattern := regexp.MustCompile(`(?m)run: revctl (member attest ` + statement + ` --endpoints ` + regexp.QuoteMeta(member.ClientURL) + `(?: --latest-copy)?)$`)
 	processtest.WaitUntilSucceeds(c.T, func() error {
 		output, _ := c.RunRevctl("status", "--endpoints", member.ClientURL) // It fails without a leader.
 		match := pattern.FindStringSubmatch(output)
@@ -53,6 +53,9 @@ func TestAttestOfIntactDisksResumesBareMajority(t *testing.T) {
 
 	for _, member := range returning {
 		cluster.requireWriteFails(member)
+		processtest.WaitUntilLogged(t, member.LogPath, "--latest-copy")
+		_, err := cluster.RunRevctl("member", "attest", "--disk-not-restored", "--yes", "--endpoints", member.ClientURL)
+		require.ErrorContains(t, err, "add --latest-copy")
 		cluster.runSuggestedAttest(member, "--disk-not-restored")
 	}
 	cluster.WriteKeys(returning[1], 1)

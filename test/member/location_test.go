@@ -29,7 +29,7 @@ func (c *testCluster) moveToDirectory(member *localcluster.Member, copyDirectory
 
 func TestReturnToPreviousDataDirectoryLosesNoWrite(t *testing.T) {
 	t.Parallel()
-	requireSafeReturn(t, (*testCluster).moveToCopy, "this member's disk is unverified")
+	requireSafeReturn(t, (*testCluster).moveToCopy, "has run on another data directory")
 }
 
 // Two machines share no directory for the location file, so only the peers know of the run on the copy.
@@ -121,7 +121,7 @@ func TestCopyOfReachableSingleVoterWaitsForAttestation(t *testing.T) {
 			processtest.WaitUntilLogged(t, member.LogPath, "it is the only voter in its data, which is a copy")
 			cluster.requireWriteFails(member)
 			processtest.WaitUntilSucceeds(t, func() error {
-				_, err := cluster.RunRevctl("member", "attest", statement, "--yes", "--endpoints", member.ClientURL)
+				_, err := cluster.RunRevctl("member", "attest", statement, "--latest-copy", "--yes", "--endpoints", member.ClientURL)
 				return err
 			})
 			require.NoError(t, member.WaitUntilReady(cluster.Context))

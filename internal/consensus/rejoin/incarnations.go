@@ -13,24 +13,30 @@ const incarnationBytes = 8 + 8
 // Incarnations holds the highest known incarnation number of each member. It is not safe for concurrent use.
 type Incarnations struct {
 	memberID uint64
-	numbers  map[uint64]uint64
+	numbers  map[uint64]incarnation
 	encoded  []byte
 }
 
+// incarnation describes one member. activeNumber is at most number, and is that of the last incarnation that has taken part
+// in Raft. One that has only probed has promised nothing.
+type incarnation struct{ number, activeNumber uint64 }
+
 // Comparison is the result of Incarnations.Merge.
 type Comparison struct {
-	// IsChanged reports that the result of GetEncoding has changed.
-	IsChanged bool
+	// IsChanged reports that the result of GetEncoding has changed, and HasNewNumber that more than an activation has.
+	IsChanged, HasNewNumber bool
 	// IsSenderSuperseded reports that a later incarnation of the sender is known.
 	IsSenderSuperseded bool
 	// SupersedingNumber, if not zero, is a number of this member that is above its own.
 	SupersedingNumber uint64
+	// OtherActiveNumber, if not zero, is an active number of this member that is above the last one that it knows.
+	OtherActiveNumber uint64
 }
 
 // NewIncarnations continues from stored, which is an earlier result of GetEncoding, or empty.
 func NewIncarnations(memberID uint64, stored []byte) *Incarnations {
-	i := &Incarnations{memberID: memberID, numbers: map[uint64]uint64{memberID: 0}}
-	maps.Insert(i.numbers, decodeIncarnations(stored))
+	i := &Incarnations{memberID: memberID, numbers: map[uint64]incarnation{memberID: {}}}
+	maps.Copy(i.numbers, decodeIncarnations(stored))
 	i.encodeNumbers()
 	return i
 }
@@ -38,10 +44,22 @@ func NewIncarnations(memberID uint64, stored []byte) *Incarnations {
 // GetEncoding returns the numbers, always including this member's. The bytes never change.
 func (i *Incarnations) GetEncoding() []byte { return i.encoded }
 
-// RaiseOwnNumber starts a new incarnation, whose number exceeds the last one and lowerBound by increment.
+// GetOwnNumber returns the number of this member's incarnation.
+func (i *Incarnations) GetOwnNumber() uint64 { return i.numbers[i.memberID].number }
+
+// RaiseOwnNumber starts a new, inactive incarnation, whose number exceeds the last one and lowerBound by increment.
 func (i *Incarnations) RaiseOwnNumber(lowerBound, increment uint64) {
-	i.numbers[i.memberID] = max(i.numbers[i.memberID], lowerBound) + increment
+	own := i.numbers[i.memberID]
+	i.numbers[i.memberID] = incarnation{max(own.number, lowerBound) + increment, own.activeNumber}
 	i.encodeNumbers()
+}
+
+// Activate records that this member's incarnation takes part in Raft, and reports whether the encoding has changed.
+func (i *Incarnations) Activate() (isChanged bool) {
+	own := i.numbers[i.memberID]
+	i.numbers[i.memberID] = incarnation{own.number, own.number}
+	i.encodeNumbers()
+	return own.activeNumber != own.number
 }
 
 // Merge adopts the higher numbers of other members from the message of member from, and forgets removed members.
@@ -49,37 +67,60 @@ func (i *Incarnations) Merge(from uint64, encoded []byte, isRemoved func(id uint
 	if len(encoded) == 0 || bytes.Equal(encoded, i.encoded) {
 		return result
 	}
-	for id, number := range decodeIncarnations(encoded) {
+	for id, received := range decodeIncarnations(encoded) {
 		known, isKnown := i.numbers[id]
+		result.IsSenderSuperseded = result.IsSenderSuperseded || id == from && received.number < known.number
 		switch {
-		case isKnown && number <= known:
-			result.IsSenderSuperseded = result.IsSenderSuperseded || id == from && number < known
 		case id == i.memberID:
-			result.SupersedingNumber = number
-		default:
-			i.numbers[id] = number
+			if received.number > known.number {
+				result.SupersedingNumber = received.number
+			}
+			if received.activeNumber > known.activeNumber {
+				result.OtherActiveNumber = received.activeNumber
+			}
+		case !isRemoved(id):
+			result.HasNewNumber = result.HasNewNumber || !isKnown || received.number > known.number
+			i.numbers[id] = incarnation{max(known.number, received.number), max(known.activeNumber, received.activeNumber)}
 		}
 	}
-	maps.DeleteFunc(i.numbers, func(id, _ uint64) bool { return id != i.memberID && isRemoved(id) })
+	maps.DeleteFunc(i.numbers, func(id uint64, _ incarnation) bool { return id != i.memberID && isRemoved(id) })
 	previous := i.encoded
 	i.encodeNumbers()
 	result.IsChanged = !bytes.Equal(previous, i.encoded)
 	return result
 }
 
+// encodeNumbers follows the number of an inactive incarnation with the complement of its id and the active number.
+// Earlier releases take that for a further member.
 func (i *Incarnations) encodeNumbers() {
 	i.encoded = make([]byte, 0, len(i.numbers)*incarnationBytes)
+	appendNumber := func(id, number uint64) {
+		i.encoded = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(i.encoded, id), number)
+	}
 	for _, id := range slices.Sorted(maps.Keys(i.numbers)) {
-		i.encoded = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(i.encoded, id), i.numbers[id])
+		known := i.numbers[id]
+		appendNumber(id, known.number)
+		if known.activeNumber < known.number {
+			appendNumber(^id, known.activeNumber)
+		}
 	}
 }
 
-func decodeIncarnations(encoded []byte) func(yield func(id, number uint64) bool) {
-	return func(yield func(id, number uint64) bool) {
-		for rest := encoded; len(rest) >= incarnationBytes; rest = rest[incarnationBytes:] {
-			if !yield(binary.LittleEndian.Uint64(rest), binary.LittleEndian.Uint64(rest[8:])) {
-				return
-			}
+func decodeIncarnations(encoded []byte) map[uint64]incarnation {
+	decoded := map[uint64]incarnation{}
+	for rest := encoded; len(rest) >= incarnationBytes; rest = rest[incarnationBytes:] {
+		id, number := binary.LittleEndian.Uint64(rest), binary.LittleEndian.Uint64(rest[8:])
+		// An earlier release sorts the two pairs of a member by id. The lower number is the active one.
+		other, isPaired := decoded[^id]
+		switch {
+		case !isPaired:
+			decoded[id] = incarnation{number, number}
+		case number <= other.number:
+			decoded[^id] = incarnation{other.number, number}
+		default:
+			delete(decoded, ^id)
+			decoded[id] = incarnation{number, other.number}
 		}
 	}
+	return decoded
 }

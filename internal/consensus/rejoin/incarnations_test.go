@@ -13,7 +13,7 @@ func TestMergeReportsSupersededIncarnations(t *testing.T) {
 	original, peer := NewIncarnations(1, nil), NewIncarnations(2, nil)
 	copied := NewIncarnations(1, original.GetEncoding())
 	copied.RaiseOwnNumber(100, 5)
-	require.Equal(t, Comparison{IsChanged: true}, peer.Merge(1, copied.GetEncoding(), isNeverRemoved))
+	require.Equal(t, Comparison{IsChanged: true, HasNewNumber: true}, peer.Merge(1, copied.GetEncoding(), isNeverRemoved))
 
 	peer = NewIncarnations(2, peer.GetEncoding())
 	require.Equal(t, Comparison{}, peer.Merge(1, copied.GetEncoding(), isNeverRemoved))
@@ -23,6 +23,21 @@ func TestMergeReportsSupersededIncarnations(t *testing.T) {
 
 	peer.Merge(3, NewIncarnations(3, nil).GetEncoding(), func(id uint64) bool { return id != 2 })
 	require.Equal(t, NewIncarnations(2, nil).GetEncoding(), peer.GetEncoding(), "removed members")
+}
+
+func TestMergeReportsOnlyActiveIncarnationOfOtherDirectory(t *testing.T) {
+	original, peer := NewIncarnations(1, nil), NewIncarnations(2, nil)
+	other := NewIncarnations(1, nil)
+	other.RaiseOwnNumber(100, 5)
+	peer.Merge(1, other.GetEncoding(), isNeverRemoved)
+	require.Zero(t, original.Merge(2, peer.GetEncoding(), isNeverRemoved).OtherActiveNumber)
+
+	require.True(t, other.Activate())
+	require.Equal(t, Comparison{IsChanged: true}, peer.Merge(1, other.GetEncoding(), isNeverRemoved))
+	require.Len(t, peer.GetEncoding(), 2*incarnationBytes)
+	original.RaiseOwnNumber(200, 5)
+	peer.Merge(1, original.GetEncoding(), isNeverRemoved)
+	require.Equal(t, Comparison{OtherActiveNumber: 105}, original.Merge(2, peer.GetEncoding(), isNeverRemoved))
 }
 
 func FuzzMergeIsIdempotent(fuzz *testing.F) {

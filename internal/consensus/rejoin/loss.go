@@ -1,9 +1,11 @@
 package rejoin
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
@@ -24,9 +26,10 @@ type Obstacle string
 
 // The obstacles, in the order in which they are checked.
 const (
-	ObstacleNoData     Obstacle = "no running voter has data"
-	ObstacleNoMajority Obstacle = "the running voters are no majority"
+	ObstacleNoStorage  Obstacle = "a running member without its storage has a log with entries that all others lack"
 	ObstacleLearner    Obstacle = "a running member that is no voter has entries that all running voters lack"
+	ObstacleNoData     Obstacle = "no running member has data"
+	ObstacleNoMajority Obstacle = "the running voters are no majority"
 	ObstacleNoJump     Obstacle = "the revision cannot jump below cluster version 6, or before the cutover of a migration"
 )
 
@@ -52,6 +55,13 @@ func (r *Recovery) AcceptLoss(loss Loss) { r.loss = &loss }
 
 // FindObstacle returns what the recent reports hold against AcceptLoss.
 func (r *Recovery) FindObstacle() Obstacle { return findObstacle(r.reports) }
+
+// ListAttestableIDs returns the other reporters that await a statement about their disks, in ascending order.
+func (r *Recovery) ListAttestableIDs() []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.reports)), func(id uint64) bool {
+		return id == r.config.MemberID || !r.reports[id].AwaitsAttestation
+	})
+}
 
 // ListReportedRules returns the rules that can be in force according to the recent reports.
 func (r *Recovery) ListReportedRules() []membership.QuorumRule { return listPossibleRules(r.reports) }
@@ -80,21 +90,29 @@ func findObstacle(reports map[uint64]Report) Obstacle {
 		}
 		return reporterCount < membership.GetMajority(len(rule.VoterIDs))
 	}
-	floor := findFloor(reports)
-	switch {
-	case floor.Index == 0:
-		return ObstacleNoData
-	case slices.ContainsFunc(rules, lacksMajority):
-		return ObstacleNoMajority
-	}
-	obstacle := ObstacleNoJump
+	floor, obstacle := findFloor(reports), ObstacleNoJump
+	var last, detachedLast logentry.Position
 	for _, answer := range reports {
-		if floor.IsBefore(answer.Last) {
-			return ObstacleLearner
+		if last.IsBefore(answer.Last) {
+			last = answer.Last
+		}
+		if detachedLast.IsBefore(answer.DetachedLast) {
+			detachedLast = answer.DetachedLast
 		}
 		if answer.Last == floor && answer.CanJump {
 			obstacle = ""
 		}
 	}
-	return obstacle
+	switch {
+	case last.IsBefore(detachedLast):
+		return ObstacleNoStorage
+	case floor.IsBefore(last):
+		return ObstacleLearner
+	case floor.Index == 0:
+		return ObstacleNoData
+	case slices.ContainsFunc(rules, lacksMajority):
+		return ObstacleNoMajority
+	default:
+		return obstacle
+	}
 }

@@ -47,6 +47,10 @@ type Report struct {
 	// EndUptime is the leader's uptime in the entry at Last. It is set only by a reporter that assumes no disk snapshots,
 	// and whose log is the original.
 	EndUptime *time.Duration `json:"endUptime,omitempty"`
+	// DetachedLast is the last entry of a log whose storage is missing. Last is then zero.
+	DetachedLast logentry.Position `json:"detachedLast,omitzero"`
+	// AwaitsAttestation reports that a statement about the reporter's disk would make it trusted.
+	AwaitsAttestation bool `json:"awaitsAttestation,omitempty"`
 	// Barrier is set by a leader once the entry that it appended for Nonce is committed.
 	Barrier *logentry.Position `json:"barrier,omitempty"`
 

@@ -1,0 +1,20 @@
+# The advice ignored evidence that a member had
+
+**Found by** independent model testers (ST3, K29, K62, and a start on a wrong directory).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Empty voters advised a backup beside a learner with every write | `findObstacle` tested for data before it compared the learners | It compares all logs first |
+| A member that returned to its original directory was advised to attest it, and 20 writes were lost | An unverified start raised its incarnation, which overwrote the peers' proof | A member's last *active* incarnation travels beside the newest. One of another directory records a loss |
+| A start on an empty directory, without a vote, marked the intact log as lost | Any higher incarnation counted as a loss | One that was never active only makes the log unverified |
+| With one endpoint, `attest --yes` accepted a copied directory | The evidence only changed the question | It needs `--latest-copy` |
+| `attest` reported "no member waits" in the middle of an outage | A wait is reported only after five election timeouts, and never by c534272 | It looks for a quorum, asks again, and names both causes |
+
+**Rejected.** Taking a changed token of the location file for a loss, as the review suggests. That is the third row again: the token also changes at a
+start without the mount. It also misses a return to another machine.
+
+**Cost.** One more sync of the incarnations at the end of an unverified start. Messages grow by 16 bytes only while a member probes. A runbook that
+attests a copied directory needs the new flag. If the other run was one of cab6a331, every number counts as active, as before.
+
+**Tests.** `TestScenarioEmptyVotersAdviseRescueOfLearner`, `TestScenarioRebootedOriginalMachineCannotBeAttested`, `TestScenarioStartOnEmptyDirectoryKeepsLogIntact`,
+`TestMergeReportsOnlyActiveIncarnationOfOtherDirectory`, `TestAttestOfIntactDisksResumesBareMajority`.
