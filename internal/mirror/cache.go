@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/auth"
@@ -55,6 +57,8 @@ type Cache struct {
 	scans    suspendedScans
 	pages    sharedPages
 	metrics  metrics
+	// copyScanSlots bounds the scans of mirrors, which use processors while those of the Source mostly wait.
+	copyScanSlots *semaphore.Weighted
 	// mirrors is replaced under applyMutex.
 	mirrors atomic.Pointer[mirrorSet]
 	// memberRevision is the last received revision that is known to have been current on a member.
@@ -97,7 +101,9 @@ func Open(config Config) (*Cache, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cache{config: config, hub: watch.NewHub(config.Watch), retryTimes: map[rangeKey]time.Duration{}}
+	copyScanSlots := semaphore.NewWeighted(int64(cmp.Or(config.Watch.ReplayConcurrency, watch.GetDefaultReplayConcurrency())))
+	config.Watch.RemoteReadCount = config.Memory.GetBytes(membudget.ReplayedEvents) / sourceScanBytes
+	c := &Cache{config: config, hub: watch.NewHub(config.Watch), copyScanSlots: copyScanSlots, retryTimes: map[rangeKey]time.Duration{}}
 	c.requests = requestState{demands: map[rangeKey]*demand{}, wake: make(chan struct{}, 1), progress: make(chan struct{})}
 	c.scans.scans = map[scanKey]*historyScan{}
 	c.pages = sharedPages{

@@ -14,9 +14,13 @@ import (
 )
 
 const (
-	// maxSuspendedScanCount scans divide membudget.ReplayedEvents for their read-ahead.
+	// The suspended scans, counted as at least minReadAheadDivisor, divide membudget.ReplayedEvents for their read-ahead.
+	minReadAheadDivisor   = 8
 	maxSuspendedScanCount = 24
 	suspendedScanTimeout  = 2 * time.Second
+	// sourceScanBytes is the memory of a page and its encoding. It, and not the processors, bounds the scans that wait for
+	// the Source.
+	sourceScanBytes = 512 << 10
 )
 
 // historyScan reads events that no mirror has. A lagging watcher calls ScanEvents once for each response, so a scan is
@@ -55,6 +59,12 @@ func (s *suspendedScans) takeScan(key scanKey) *historyScan {
 	scan := s.scans[key]
 	delete(s.scans, key)
 	return scan
+}
+
+func (s *suspendedScans) countScans() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.scans)
 }
 
 func (s *suspendedScans) expireScans(now time.Duration) {
@@ -121,7 +131,7 @@ func (v view) openScan(query storage.EventQuery) *historyScan {
 	c.metrics.resumedScans.Inc()
 	scan.request.MaxRevision, scan.request.MaxBytes = int64(query.MaxRevision), 0
 	// Little is read for a client that soon stops receiving.
-	maxBytes := c.config.Memory.GetBytes(membudget.ReplayedEvents) / maxSuspendedScanCount
+	maxBytes := c.config.Memory.GetBytes(membudget.ReplayedEvents) / max(minReadAheadDivisor, c.scans.countScans()+1)
 	scan.readAheadBytes = min(scan.readAheadBytes+query.ReadAheadBytes, maxBytes)
 	return scan
 }

@@ -40,3 +40,23 @@ func TestFailedReadAheadIsRepeated(t *testing.T) {
 	f.startWatcher(f.reference, allKeys, 2).receiveAllEvents()
 	require.Positive(t, failedCount)
 }
+
+// With one page for each round trip, the load of a busy range from a distant member would never end.
+func TestLoadReadsTheChangesSinceItsScanAhead(t *testing.T) {
+	f := newFixture(t, 1<<30)
+	f.putValue(formatKey(0), "value")
+	f.selectRanges(allKeys)
+	callCount := 0
+	f.interceptCall = func() error {
+		if callCount++; callCount == 2 { // The scan has its revision.
+			f.writeRandomValues(4000)
+			return f.exchangeMessages()
+		}
+		return nil
+	}
+	load := f.PlanLoad()
+	require.NoError(t, f.exchangeMessages())
+	require.NoError(t, load.Run(t.Context()))
+	require.Positive(t, f.readAheadCount)
+	require.NoError(t, f.readRange(f.reference, allKeys, 0))
+}

@@ -16,7 +16,7 @@ const (
 	// pageTimeout bounds one call of Source.ReadEvents.
 	pageTimeout = 30 * time.Second
 	// maxPendingPageCount bounds the concurrent calls of one pageReader.
-	maxPendingPageCount = 8
+	maxPendingPageCount = 24
 )
 
 // pageReader returns consecutive pages of past events from the Source.

@@ -88,6 +88,8 @@ func (l *Load) copyEvents(ctx context.Context, maxRevision kv.Revision) error {
 	reader := pageReader{config: &l.cache.config, source: l.cache.config.Source, request: &deltapb.ReadEventsRequest{
 		Selection: wire.EncodeSelection(wire.Selection{Keys: keys, HeldKeys: keys}), MinRevision: int64(l.revision + 1), MaxRevision: int64(maxRevision),
 	}}
+	// One page for each round trip can be less than the writes.
+	reader.readAheadBytes = l.cache.config.Memory.GetBytes(membudget.ReplayedEvents) / minReadAheadDivisor
 	for reader.hasMorePages() {
 		events, err := reader.readPage(ctx)
 		if err == nil {

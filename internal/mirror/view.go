@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -101,6 +102,8 @@ func (v view) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHeader
 	if v.canUseCopies(query) {
 		var lastKey []byte
 		err := v.readMirror(query.Keys, query.MinRevision-1, func(held storage.Reader, _ kv.Revision) error {
+			_ = v.cache.copyScanSlots.Acquire(context.Background(), 1) // The context never ends.
+			defer v.cache.copyScanSlots.Release(1)
 			return held.ScanEvents(query, func(header *kv.RevisionHeader, event *kv.Event) bool {
 				// If the mirror is damaged, the Source continues from here.
 				lastKey = append(lastKey[:0], event.Current.Key...)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/cpucache"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/wire"
@@ -17,9 +18,11 @@ const eventOverheadBytes = 512
 // prefetchedEventCount is about the number of events that a current watcher takes at once under load.
 const prefetchedEventCount = 8
 
-// feed lists the recent events of one key range for all its watchers. Hub.mutex guards every field but keys.
+// feed lists the recent events of one key range for all its watchers. Hub.mutex guards every field but keys
+// and readSlots, which replayer.mutex guards.
 type feed struct {
-	keys kv.Range
+	keys      kv.Range
+	readSlots *admission.FairSemaphore
 	// events holds, in order, every event of the range above baseRevision. Earlier ones remain until their eviction.
 	events       []*recentEvent
 	baseRevision kv.Revision

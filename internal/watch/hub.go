@@ -38,10 +38,17 @@ type Config struct {
 	ReplayBytes int
 	// ReplayConcurrency bounds the simultaneous reads from storage.
 	ReplayConcurrency int
+	// RemoteReadCount allows further reads of different ranges, for a Source that waits for a server, and itself bounds
+	// the reads that use processors.
+	RemoteReadCount int
 	// TurnBytes is the size at which a response ends with its current revision.
 	TurnBytes int
 	// MaxMessageBytes bounds the events of a response that is not split into fragments.
 	MaxMessageBytes int
+	// At least MinGroupSize lagging watchers of a stream share their reads once one has waited for its turn during
+	// MaxTurnWaitRevisions.
+	MinGroupSize         int
+	MaxTurnWaitRevisions kv.Revision
 	// Admission paces the reads from storage. The default is a controller that sees no writes.
 	Admission *admission.Controller
 	// ScheduleRead must arrange for read to run after delay, without waiting for it. The default uses a new goroutine.
@@ -94,13 +101,18 @@ type Hub struct {
 	wokenStreams []*Stream
 }
 
+// GetDefaultReplayConcurrency returns the number of reads from storage that may use a processor at once.
+func GetDefaultReplayConcurrency() int { return max(1, runtime.GOMAXPROCS(0)/coresPerReplay) }
+
 // NewHub returns a hub that needs SetSource before its first stream.
 func NewHub(config Config) *Hub {
 	config.RecentBytes = cmp.Or(config.RecentBytes, membudget.Ample.GetBytes(membudget.RecentEvents))
 	config.ReplayBytes = cmp.Or(config.ReplayBytes, membudget.Ample.GetBytes(membudget.ReplayedEvents))
-	config.ReplayConcurrency = cmp.Or(config.ReplayConcurrency, max(1, runtime.GOMAXPROCS(0)/coresPerReplay))
+	config.ReplayConcurrency = cmp.Or(config.ReplayConcurrency, GetDefaultReplayConcurrency())
 	config.TurnBytes = cmp.Or(config.TurnBytes, defaultTurnBytes)
 	config.MaxMessageBytes = cmp.Or(config.MaxMessageBytes, defaultMaxMessageBytes)
+	config.MinGroupSize = cmp.Or(config.MinGroupSize, defaultMinGroupSize)
+	config.MaxTurnWaitRevisions = cmp.Or(config.MaxTurnWaitRevisions, defaultMaxTurnWaitRevisions)
 	config.Admission = cmp.Or(config.Admission, admission.NewController(admission.Config{}))
 	if config.ScheduleRead == nil {
 		config.ScheduleRead = func(delay time.Duration, read func()) {

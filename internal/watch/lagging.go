@@ -7,9 +7,11 @@ import (
 	"google.golang.org/grpc/mem"
 )
 
-// storageRead is one turn of a lagging watcher. It runs outside Poll, so that the stream's current watchers do not
+// storageRead is one turn of a lagging watcher, or of a watcherGroup. It runs outside Poll, so that the stream's current watchers do not
 // wait for it. A stream has at most one, which bounds the memory of a client that stops reading.
 type storageRead struct {
+	stream *Stream
+	// watcher is nil in a turn of the group.
 	watcher *watcher
 	// The remaining fields are valid once done is closed.
 	done chan struct{}
@@ -22,7 +24,7 @@ type storageRead struct {
 
 func (r *storageRead) signalDone() {
 	close(r.done)
-	r.watcher.stream.signalWake()
+	r.stream.signalWake()
 }
 
 // GetReadDoneChannel returns a channel that is closed when Poll can take the result of the stream's read from storage,
@@ -46,20 +48,36 @@ func (s *Stream) advanceRead() (hasAdvanced bool, err error) {
 		read := s.read
 		s.read = nil
 		s.signalWake()
+		if read.watcher == nil {
+			s.finishGroupRead()
+			return true, nil
+		}
 		return true, s.finishRead(read)
 	default:
 		return false, nil
 	}
 }
 
+// startRead gives every second turn to the group.
 func (s *Stream) startRead() (hasStarted bool) {
+	s.formGroupIfStarved()
+	s.isGroupTurn = s.group != nil && (!s.isGroupTurn || !s.startWatcherRead())
+	if s.isGroupTurn {
+		s.read = &storageRead{stream: s, done: make(chan struct{})}
+		s.startGroupRead(s.read)
+	}
+	return s.read != nil || s.startWatcherRead()
+}
+
+func (s *Stream) startWatcherRead() (hasStarted bool) {
 	for len(s.laggingWatchers) > 0 {
 		watcher := s.laggingWatchers[0]
 		s.laggingWatchers = removeFirstWatchers(s.laggingWatchers, 1)
 		if watcher.hasEnded() {
 			continue
 		}
-		s.read = &storageRead{watcher: watcher, done: make(chan struct{})}
+		s.turnsUntilGroup--
+		s.read = &storageRead{stream: s, watcher: watcher, done: make(chan struct{})}
 		if watcher.isNextLarge {
 			s.startMeasurement(s.read)
 		} else {

@@ -215,6 +215,9 @@ func checkRandomHistory(t *rapid.T) {
 		RecentBytes:  rapid.SampledFrom([]int{1, 4000, 30000, 0}).Draw(t, "recentBytes"),
 		ReplayBytes:  rapid.SampledFrom([]int{1, 0}).Draw(t, "replayBytes"),
 		TurnBytes:    rapid.SampledFrom([]int{1, 2000, 20000}).Draw(t, "turnBytes"),
+		MinGroupSize: rapid.SampledFrom([]int{1, 2, 0}).Draw(t, "minGroupSize"),
+		// A negative value forms a group without a wait.
+		MaxTurnWaitRevisions: rapid.SampledFrom([]kv.Revision{-1, 1}).Draw(t, "maxTurnWaitRevisions"),
 	}
 	store := newTestStore(t, config)
 	var streams []*modelStream

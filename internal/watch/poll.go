@@ -88,7 +88,7 @@ func (s *Stream) scheduleTurns() (revision kv.Revision, hasMore bool) {
 			continue
 		}
 		if watcher.isLagging() {
-			s.laggingWatchers = append(s.laggingWatchers, watcher)
+			watcher.queuedRevision, s.laggingWatchers = hub.revision, append(s.laggingWatchers, watcher)
 			continue
 		}
 		quota := watcher.takeQuota()

@@ -90,7 +90,7 @@ func newReplayer(config Config) *replayer {
 	return &replayer{
 		buffers:            newBufferPool(config),
 		largeRevisionBytes: largeRevisionTurns * config.TurnBytes,
-		slots:              admission.NewFairSemaphore(int64(config.ReplayConcurrency)),
+		slots:              admission.NewFairSemaphore(int64(config.ReplayConcurrency + config.RemoteReadCount)),
 		recentSlots:        admission.NewFairSemaphore(int64(config.ReplayConcurrency)),
 		controller:         config.Admission,
 		waiting:            map[*feed][]*replay{},
@@ -170,8 +170,23 @@ func (r *replayer) closeReplay(hub *Hub, feed *feed, read *replay) (isNeeded boo
 	return slices.ContainsFunc(read.watchers, func(joined *watcher) bool { return !joined.hasEnded() })
 }
 
+// getFeedSlots returns the bound on the reads of one feed. Only the reads that wait for it are shared.
+func (r *replayer) getFeedSlots(feed *feed, slotCount int) *admission.FairSemaphore {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if feed.readSlots == nil {
+		feed.readSlots = admission.NewFairSemaphore(int64(slotCount))
+	}
+	return feed.readSlots
+}
+
 func (r *replayer) runReplay(stream *Stream, feed *feed, read *replay, isExempt bool) {
 	hub := stream.hub
+	if hub.config.RemoteReadCount > 0 {
+		feedSlots := r.getFeedSlots(feed, hub.config.ReplayConcurrency)
+		_ = feedSlots.Acquire(stream.clientCtx, 1) // The context never ends.
+		defer feedSlots.Release(1)
+	}
 	_ = acquireSlot(stream.clientCtx, r.slots, func() bool { return r.hasMemory(read) }) // The context never ends.
 	// The callbacks charge the result before the next read can start.
 	defer r.slots.Release(1)

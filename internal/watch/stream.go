@@ -77,6 +77,11 @@ type Stream struct {
 	// laggingWatchers wait for a read from storage, in the order of their turns. read is the current one, or nil.
 	laggingWatchers []*watcher
 	read            *storageRead
+	// group is nil unless it has lagging watchers. isGroupTurn reports that it had the last read. Single watchers take
+	// turnsUntilGroup turns before the next attempt to form one.
+	group           *watcherGroup
+	isGroupTurn     bool
+	turnsUntilGroup int
 
 	// The fields below are scratch space of Poll.
 	quotas      []pollQuota

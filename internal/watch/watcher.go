@@ -11,7 +11,8 @@ import (
 
 const notIdle = -1
 
-// watcher is a cursor on a feed. While attached, it is idle, ready, lagging, or the watcher of its stream's read.
+// watcher is a cursor on a feed. While attached, it is idle, ready, lagging, a member of its stream's group, or the
+// watcher of its stream's read.
 type watcher struct {
 	stream *Stream
 	id     int64
@@ -34,6 +35,8 @@ type watcher struct {
 	// resumeRevision is at most the revision from which the client would resume the watcher on another stream.
 	resumeRevision kv.Revision
 	catchUp        catchUp
+	// queuedRevision is that of the hub when the watcher last began to wait for a read from storage.
+	queuedRevision kv.Revision
 	// isNextLarge reports that nextRevision was too large for the last replay.
 	isNextLarge bool
 	// chargedBytes is what StreamOptions.ChargeMemory has allowed.
