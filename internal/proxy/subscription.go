@@ -35,7 +35,7 @@ func (p *Proxy) runSubscriptions(ctx context.Context) error {
 		err = p.runSubscription(session, isCompacted)
 		isCompacted = errors.Is(err, rpctypes.ErrGRPCCompacted)
 		delay := resubscribeDelay
-		if errors.Is(err, auth.ErrUntrustedProxy) {
+		if _, isRefused := errors.AsType[upstream.RefusedLoginError](err); isRefused || errors.Is(err, auth.ErrUntrustedProxy) {
 			if p.denialCount++; p.denialCount < maxDenialCount {
 				continue // The next subscription has a new token.
 			}

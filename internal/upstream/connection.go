@@ -69,12 +69,12 @@ func discardUnsentOnClose(connection net.Conn) error {
 }
 
 // newConnection takes the dialer among options.
-func (c *Config) newConnection(endpoint url.URL, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+func (c *Config) newConnection(endpoint url.URL, tokens *TokenSource, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	transportCredentials := insecure.NewCredentials()
 	if endpoint.Scheme == "https" && c.Dial == nil {
 		transportCredentials = NewReloadingCredentials(c.GetTLSConfig)
 	}
-	return grpc.NewClient("passthrough:///"+endpoint.Host, append(append(c.buildIdentityOptions(), options...),
+	return grpc.NewClient("passthrough:///"+endpoint.Host, append(append(c.buildIdentityOptions(tokens), options...),
 		grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithPerRPCCredentials(deadline.OutgoingMetadata{}),
 		grpc.WithStaticStreamWindowSize(StreamWindowBytes),

@@ -60,8 +60,10 @@ type Config struct {
 // FailoverClient keeps a session with one of the endpoints.
 type FailoverClient struct {
 	// id is this link's element of deltapb.ServerState.ProxyPath.
-	id           string
-	config       Config
+	id     string
+	config Config
+	// tokens serves all connections, because a token is valid on every server.
+	tokens       *TokenSource
 	current      atomic.Pointer[sessionSlot]
 	connectError atomic.Pointer[error]
 	preference   int
@@ -80,7 +82,7 @@ type sessionSlot struct {
 
 // NewFailoverClient returns a link that connects while Run runs.
 func NewFailoverClient(config Config) *FailoverClient {
-	link := &FailoverClient{config: config, preference: rand.Int()}
+	link := &FailoverClient{config: config, tokens: &TokenSource{Login: config.Login}, preference: rand.Int()}
 	link.sessionCount = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "revstore_upstream_sessions_total", Help: "Times that an upstream server was selected.",
 	})

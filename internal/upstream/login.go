@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
 
@@ -21,7 +23,11 @@ import (
 )
 
 // Login is a user with a password. With an empty User, a connection is identified by its certificate.
-type Login struct{ User, Password string }
+type Login struct {
+	User, Password string
+	// passwordPath, if set, is read again for each login, so that the password can change without a restart.
+	passwordPath string
+}
 
 // ReadLogin returns the Login of user, whose password is the first line of the file at passwordPath.
 func ReadLogin(user, passwordPath string) (Login, error) {
@@ -33,7 +39,24 @@ func ReadLogin(user, passwordPath string) (Login, error) {
 		return Login{}, fmt.Errorf("read the password of user %q: %w", user, err)
 	}
 	password, _, _ := strings.Cut(string(content), "\n")
-	return Login{User: user, Password: strings.TrimSuffix(password, "\r")}, nil
+	return Login{User: user, Password: strings.TrimSuffix(password, "\r"), passwordPath: passwordPath}, nil
+}
+
+// RefusedLoginError reports that no repetition of a login succeeds until the password or the user changes.
+type RefusedLoginError struct{ error }
+
+// Unwrap returns the cause.
+func (e RefusedLoginError) Unwrap() error { return e.error }
+
+// GRPCStatus keeps the code and the message of the cause.
+func (e RefusedLoginError) GRPCStatus() *grpcstatus.Status { return grpcstatus.Convert(e.error) }
+
+// omitLogin is the option of a call that needs no identity, and must not wait for one.
+type omitLogin struct{ grpc.EmptyCallOption }
+
+func isLoginOmitted(option grpc.CallOption) bool {
+	_, isOmitted := option.(omitLogin)
+	return isOmitted
 }
 
 // TokenSource adds the token of its Login to calls. Unlike clientv3, it does not authenticate for each stream.
@@ -76,15 +99,27 @@ func (t *TokenSource) getToken(ctx context.Context, connection grpc.ClientConnIn
 	if token, isValid := t.getValidToken(); isValid {
 		return token, nil
 	}
-	request := &pb.AuthenticateRequest{Name: t.User, Password: t.Password}
-	response, err := pb.NewAuthClient(connection).Authenticate(metadata.NewOutgoingContext(ctx, nil), request)
-	if err != nil && !errors.Is(err, rpctypes.ErrGRPCAuthNotEnabled) {
+	response, err := t.authenticate(metadata.NewOutgoingContext(ctx, nil), connection)
+	switch code := grpcstatus.Code(err); {
+	case code == codes.InvalidArgument || code == codes.Unknown:
+		return "", RefusedLoginError{err}
+	case err != nil && !errors.Is(err, rpctypes.ErrGRPCAuthNotEnabled):
 		return "", err
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.token, t.issueTime = response.GetToken(), time.Now()
 	return t.token, nil
+}
+
+func (t *TokenSource) authenticate(ctx context.Context, connection grpc.ClientConnInterface) (_ *pb.AuthenticateResponse, err error) {
+	login := t.Login
+	if login.passwordPath != "" {
+		if login, err = ReadLogin(login.User, login.passwordPath); err != nil {
+			return nil, err
+		}
+	}
+	return pb.NewAuthClient(connection).Authenticate(ctx, &pb.AuthenticateRequest{Name: login.User, Password: login.Password})
 }
 
 func (t *TokenSource) getValidToken() (token string, isValid bool) {
@@ -147,6 +182,9 @@ func (t *TokenSource) interceptStream(
 	ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, start grpc.Streamer,
 	options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
+	if slices.ContainsFunc(options, isLoginOmitted) {
+		return start(ctx, description, connection, method, options...)
+	}
 	ctx, err := t.AddToken(ctx, connection)
 	if err != nil {
 		return nil, err
@@ -180,11 +218,10 @@ func (m linkMetadata) GetRequestMetadata(context.Context, ...string) (map[string
 func (linkMetadata) RequireTransportSecurity() bool { return false }
 
 // buildIdentityOptions returns the dial options with which a session identifies itself. A member is trusted as a peer.
-func (c *Config) buildIdentityOptions() []grpc.DialOption {
+func (c *Config) buildIdentityOptions(tokens *TokenSource) []grpc.DialOption {
 	kind := rpcmeta.ProxyLink
 	if c.IsLeaf || c.Dial != nil {
 		kind = rpcmeta.ClientLink
 	}
-	tokens := &TokenSource{Login: c.Login}
 	return append(tokens.BuildDialOptions(), grpc.WithPerRPCCredentials(linkMetadata{rpcmeta.LinkKey: kind}))
 }

@@ -101,7 +101,11 @@ func (s *RouteSet) listCandidates(endpoints []url.URL) []*Route {
 
 // addRoute requires s.mutex. The route connects at its first call.
 func (s *RouteSet) addRoute(endpoint url.URL) {
-	connection, err := s.Config.newConnection(endpoint,
+	tokens := &TokenSource{Login: s.Config.Login}
+	if s.Client != nil {
+		tokens = s.Client.tokens
+	}
+	connection, err := s.Config.newConnection(endpoint, tokens,
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 			return s.Config.dialWithoutLinger(ctx, endpoint, ConnectTimeout)
 		}),

@@ -70,7 +70,7 @@ func (l *FailoverClient) openSession(ctx context.Context, endpoint url.URL) (*Se
 	session := &Session{Endpoint: endpoint, isLeaf: l.config.IsLeaf, linkID: l.id}
 	session.txns.maxUnsentBytes = max(minUnsentBytes, l.config.MaxUnsentBytes)
 	session.liveness.barrierCompleted, session.liveness.firstBarrierCompleted = make(chan struct{}, 1), make(chan struct{})
-	connection, err := l.config.newConnection(endpoint, grpc.WithContextDialer(l.newSingleDialer(session)))
+	connection, err := l.config.newConnection(endpoint, l.tokens, grpc.WithContextDialer(l.newSingleDialer(session)))
 	if err != nil {
 		return nil, err
 	}
@@ -78,8 +78,8 @@ func (l *FailoverClient) openSession(ctx context.Context, endpoint url.URL) (*Se
 	session.History = historypb.NewHistoryClient(connection)
 	session.Context, session.endSession = context.WithCancelCause(ctx)
 	context.AfterFunc(session.Context, func() { session.drainConnection(ctx) })
-	// The heartbeats continue during the drain, which silence would end.
-	heartbeats, err := session.Subscribe(ctx)
+	// The heartbeats continue during the drain, which silence would end. They also cover a slow login.
+	heartbeats, err := session.Subscribe(ctx, omitLogin{})
 	if err == nil {
 		go session.requestBarriers(heartbeats)
 		err = session.receiveHeartbeat(heartbeats)
@@ -103,6 +103,10 @@ func (l *FailoverClient) openSession(ctx context.Context, endpoint url.URL) (*Se
 		session.isServerStopping.Store(errors.Is(err, rpctypes.ErrGRPCStopped))
 		session.endSession(err)
 	}()
+	if _, err = l.tokens.getToken(session.Context, connection); err != nil {
+		session.endSession(err)
+		return nil, err
+	}
 	return session, nil
 }
 
