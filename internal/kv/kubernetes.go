@@ -15,15 +15,12 @@ func IsSecretKey(key []byte) bool {
 }
 
 // SelectsSecrets reports whether the bounds of r show a request for Kubernetes Secrets: one of them, or a range within
-// their resource. Other ranges can contain Secrets too.
+// their resource under the default prefix. Other ranges can contain Secrets too, but only their keys can tell: elsewhere,
+// the segment can also be a namespace, or a directory of another application.
 func (r Range) SelectsSecrets() bool {
 	if r.IsSingleKey() {
 		return IsSecretKey(r.Start)
 	}
-	storagePrefix, _, isFound := bytes.Cut(r.Start, []byte(secretsSegment))
-	// Deeper within the default prefix, the segment is usually a namespace of another resource.
-	if !isFound || r.Start[0] != '/' || bytes.HasPrefix(storagePrefix, []byte(KubernetesPrefix)) {
-		return false
-	}
-	return len(r.End) > 0 && string(r.End) <= string(storagePrefix)+"/secrets0"
+	const resource = KubernetesPrefix + "secrets"
+	return bytes.HasPrefix(r.Start, []byte(resource+"/")) && len(r.End) > 0 && string(r.End) <= resource+"0"
 }

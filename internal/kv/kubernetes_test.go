@@ -21,13 +21,14 @@ func TestSecretKeysAreRecognizedUnderAnyPrefix(t *testing.T) {
 
 func TestOnlyRangesWithinTheResourceSelectSecrets(t *testing.T) {
 	for bounds, expected := range map[[2]string]bool{
-		{"/registry/secrets/", "/registry/secrets0"}:            true,
-		{"/cluster/secrets/default/a\x00", "/cluster/secrets0"}: true,
-		{"/secrets/default/", "/secrets/default0"}:              true,
-		{"/registry/pods/secrets/", "/registry/pods/secrets0"}:  false,
-		{"/cluster/pods/secrets/a\x00", "/cluster/pods0"}:       false,
-		{"/registry/secrets/", "\x00"}:                          false,
-		{"/registry/", "/registry0"}:                            false,
+		{"/registry/secrets/", "/registry/secrets0"}:              true,
+		{"/cluster/secrets/default/a\x00", "/cluster/secrets0"}:   false,
+		{"/registry/secrets/default/a\x00", "/registry/secrets0"}: true,
+		{"/app/secrets/", "/app/secrets0"}:                        false,
+		{"/registry/pods/secrets/", "/registry/pods/secrets0"}:    false,
+		{"/cluster/pods/secrets/a\x00", "/cluster/pods0"}:         false,
+		{"/registry/secrets/", "\x00"}:                            false,
+		{"/registry/", "/registry0"}:                              false,
 	} {
 		require.Equal(t, expected, kv.ParseRange([]byte(bounds[0]), []byte(bounds[1])).SelectsSecrets(), bounds)
 	}
