@@ -2,6 +2,7 @@ package revctl_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -54,4 +55,24 @@ func TestKubeadmRestoreSelectsOnePointOfArchive(t *testing.T) {
 	require.Contains(t, result.stdout, restore+`"$directory/data"`)
 	require.Contains(t, result.stdout,
 		restore+`/var/lib/revstore --voters 2 --revision "${REVISION:?}" --point "${POINT:?}"`)
+}
+
+func TestKubeadmRestoreKeepsTheDataDirectoryWhichCanBeAMountPoint(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "replica"), 0o700))
+	original, err := os.Stat(directory)
+	require.NoError(t, err)
+	result := runCommand(t, nil, "kubeadm", "restore", "/backup", "--nodes=cp1=10.0.0.1", "--image-repository=r",
+		"--data-dir", directory)
+	for line := range strings.Lines(result.stdout) {
+		if strings.Contains(line, "before-restore") && !strings.HasPrefix(line, "#") {
+			output, err := exec.CommandContext(t.Context(), "bash", "-ec", line).CombinedOutput()
+			require.NoError(t, err, "%s: %s", line, output)
+		}
+	}
+	current, err := os.Stat(directory)
+	require.NoError(t, err)
+	require.True(t, os.SameFile(original, current))
+	require.NoDirExists(t, filepath.Join(directory, "replica"))
+	require.DirExists(t, filepath.Join(directory, ".before-restore", "replica"))
 }

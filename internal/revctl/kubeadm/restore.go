@@ -7,6 +7,8 @@ import (
 	"time"
 )
 
+const previousDirectoryName = ".before-restore"
+
 // bucketPattern admits nothing that a shell would interpret.
 var bucketPattern = regexp.MustCompile(`^(?i:s3)://[\w.:+/=@-]+$`)
 
@@ -72,7 +74,8 @@ func (c Cluster) PlanRestore(source Source) ([]Step, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, previousDirectory := &procedure{Cluster: c}, c.DataDirectory+".before-restore"
+	// The data directory can be a mount point, so it stays, and a restore ignores its hidden subdirectories.
+	p, previousDirectory := &procedure{Cluster: c}, c.DataDirectory+"/"+previousDirectoryName
 	p.checkSource(source, previousDirectory)
 	for _, node := range c.Nodes {
 		p.addStep(node,
@@ -81,7 +84,8 @@ func (c Cluster) PlanRestore(source Source) ([]Step, error) {
 			stopManifest("kube-controller-manager"), stopManifest("kube-apiserver"), stopManifest("etcd"),
 			"while pgrep -f '^[^ ]*kube-(apiserver|controller-manager) ' >/dev/null; do sleep 1; done",
 			waitForExit(node, standardPorts),
-			fmt.Sprintf("[ ! -e %[1]s ] || mv %[1]s %[2]s", c.DataDirectory, previousDirectory))
+			"mkdir -p "+previousDirectory,
+			fmt.Sprintf("find %s/ -mindepth 1 -maxdepth 1 ! -name %s -exec mv -t %s {} +", c.DataDirectory, previousDirectoryName, previousDirectory))
 	}
 	p.restoreMembers(source)
 	for _, node := range c.Nodes {
@@ -112,7 +116,7 @@ func (p *procedure) checkSource(source Source, previousDirectory string) {
 	// The status commands check neither an archive's key nor the time.
 	if source.IsArchive || source.At != nil {
 		p.addStep(p.Nodes[0], "Test the restore in a temporary directory.",
-			"directory=$(mktemp -d "+p.DataDirectory+".test-XXXXXX)", `trap 'rm -r "$directory"' EXIT`,
+			"mkdir -p "+p.DataDirectory, "directory=$(mktemp -d "+p.DataDirectory+"/.test-XXXXXX)", `trap 'rm -r "$directory"' EXIT`,
 			source.formatRestoreCommand()+` --data-dir "$directory/data" >/dev/null`)
 	}
 }
