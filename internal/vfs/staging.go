@@ -2,10 +2,12 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 )
 
 // Staging is an FS for one directory whose files are UnnamedFiles, so a killed process leaves none. Each takes a
@@ -19,16 +21,16 @@ type Staging struct {
 // Create implements FS.
 func (s *Staging) Create(path string) (File, error) {
 	file, err := CreateUnnamedFile(filepath.Dir(path))
-	if err != nil {
-		return nil, err
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if err != nil {
+		return nil, s.explainError(err)
+	}
 	err = s.setFile(path, file)
 	if err != nil {
 		return nil, err
 	}
-	return s.OS.Open(file.Name())
+	return s.reopenFile(file)
 }
 
 // Open implements FS.
@@ -39,7 +41,7 @@ func (s *Staging) Open(path string) (File, error) {
 	if file == nil {
 		return nil, &fs.PathError{Op: "open", Path: path, Err: fs.ErrNotExist}
 	}
-	return s.OS.Open(file.Name())
+	return s.reopenFile(file)
 }
 
 // Remove implements FS.
@@ -95,6 +97,20 @@ func (s *Staging) Close() (err error) {
 		err = errors.Join(err, s.removeFile(path))
 	}
 	return err
+}
+
+func (s *Staging) reopenFile(file *UnnamedFile) (File, error) {
+	opened, err := s.OS.Open(file.Name())
+	return opened, s.explainError(err)
+}
+
+// explainError requires s.mutex.
+func (s *Staging) explainError(err error) error {
+	if !errors.Is(err, syscall.EMFILE) {
+		return err
+	}
+	return fmt.Errorf(`%w: each file stays open until all are written, and %d have used up the limit; raise it with "ulimit -n", `+
+		"and repeat the command", err, len(s.filesByPath))
 }
 
 func (s *Staging) setFile(path string, file *UnnamedFile) error {
