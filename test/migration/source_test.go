@@ -110,19 +110,21 @@ func TestSourceThatMembersCannotReachIsRefused(t *testing.T) {
 }
 
 func TestFollowRepeatsAStalledStream(t *testing.T) {
-	for name, method := range map[string]string{
-		"snapshot": pb.Maintenance_Snapshot_FullMethodName, "watch": pb.Watch_Watch_FullMethodName,
+	for expectedCause, method := range map[string]string{
+		"the snapshot has made no progress": pb.Maintenance_Snapshot_FullMethodName,
+		"has sent no event":                 pb.Watch_Watch_FullMethodName,
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(expectedCause, func(t *testing.T) {
 			f := newFixture(t, 1)
 			f.commitOperations(f.etcd, clientv3.OpPut("/first", ""))
 			address, blocked, resume := f.startBlockingProxy(f.etcdEndpoints, method)
 			defer resume()
 			f.etcdEndpoints = address
 			follower := f.startCommand("follow", "--command-timeout=2s")
-			defer f.killProcess(follower)
 			<-blocked
 			f.waitForCopy()
+			f.killProcess(follower)
+			require.Contains(t, follower.output.String(), expectedCause)
 		})
 	}
 }
