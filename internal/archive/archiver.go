@@ -107,6 +107,7 @@ type archiver struct {
 	purgeCount, passedPurgeCount int64
 	// unaudited are the points that this process has written since its last call of auditPoints.
 	unaudited []*Manifest
+	states    stateEncoder
 	indexer   *indexer
 	// deletionLimits holds the newest sequence below which everything can be deleted.
 	deletionLimits chan int64
@@ -190,7 +191,7 @@ func (a *archiver) loadStatus(ctx context.Context) error {
 		a.discardUpload(ctx)
 		a.status.Bases = bases
 	}
-	a.hasGap, a.lastHash, a.unaudited = false, 0, nil
+	a.hasGap, a.lastHash, a.unaudited, a.states.source = false, 0, nil, nil
 	a.setNewest(newest)
 	return nil
 }
@@ -364,7 +365,7 @@ func (a *archiver) archivePoint(ctx context.Context) error {
 			return nil
 		}
 	}
-	manifest.Changes, err = a.uploadChanges(ctx, point, archivedRevision)
+	manifest.Changes, err = a.uploadChanges(ctx, point, archivedRevision, a.states.encodeState(manifest, point.State))
 	if errors.Is(rpctypes.Error(err), rpctypes.ErrCompacted) {
 		err = errGap
 	}
@@ -379,6 +380,7 @@ func (a *archiver) archivePoint(ctx context.Context) error {
 		}
 		return err
 	}
+	a.states.commitState(manifest, point.State)
 	a.indexer.commitPoint(manifest, archivedRevision, point.State)
 	if base != nil {
 		a.Logger.Info("archived a base",

@@ -45,6 +45,8 @@ type Manifest struct {
 	VoterCount int       `json:"voter_count"`
 	// Changes have the events since the previous point, or since the base after a gap. The last one has the state.
 	Changes []File `json:"changes"`
+	// StateSource is nil, or an earlier file from BaseSequence on against whose state that one is a delta.
+	StateSource *File `json:"state_source,omitempty"`
 	// ChangeBytes is the size of all Changes from BaseSequence on.
 	ChangeBytes int64 `json:"change_bytes"`
 	// BaseSequence is the last manifest up to this one that has a Base, and OldestSequence the first one that is

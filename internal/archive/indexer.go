@@ -80,8 +80,7 @@ func (x *indexer) commitPoint(manifest *Manifest, previousRevision int64, state 
 	if x.span.firstSequence == 0 {
 		x.span = span{firstSequence: manifest.Sequence, previousRevision: previousRevision}
 		x.spanPurgeCount = x.countPassedPurges()
-		description, _ := mvcc.DescribeState(state) // Without a version, no feature is used.
-		x.clusterVersion = description.ClusterVersion
+		x.clusterVersion = mvcc.GetStateVersion(state)
 	}
 	x.span.lastSequence, x.span.lastRevision, x.spanChecksum = manifest.Sequence, manifest.Revision, manifest.Checksum
 	x.committed = pageBuffer{

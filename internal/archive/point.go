@@ -173,7 +173,10 @@ func (p *Point) AppendChanges(ctx context.Context, engine storage.Engine, descri
 		return err
 	}
 	engine.SetClusterVersion(state.ClusterVersion)
-	if description.StoreState, err = p.replayChanges(ctx, engine.(*segment.Engine)); err != nil {
+	if err := p.replayChanges(ctx, engine.(*segment.Engine)); err != nil {
+		return err
+	}
+	if description.StoreState, err = p.archive.readState(ctx, p.Manifest); err != nil {
 		return err
 	}
 	state, err = mvcc.DescribeState(description.StoreState)
@@ -196,8 +199,7 @@ func (p *Point) AppendChanges(ctx context.Context, engine storage.Engine, descri
 	return engine.Publish()
 }
 
-// replayChanges returns the state of the point.
-func (p *Point) replayChanges(ctx context.Context, engine *segment.Engine) (state []byte, _ error) {
+func (p *Point) replayChanges(ctx context.Context, engine *segment.Engine) error {
 	replay := startReplayer(engine)
 	defer replay.StopLoad()
 	readFile := func(ctx context.Context, index int) (changeFile, error) {
@@ -209,13 +211,12 @@ func (p *Point) replayChanges(ctx context.Context, engine *segment.Engine) (stat
 			err = replay.addEvents(fmt.Sprint(p.archive.Store, "/", p.changes[doneCount].Key), file.events)
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
-		state = file.state
 		doneCount++
 		p.archive.reportProgress("Applied files of changes", doneCount, len(p.changes))
 	}
-	return state, replay.finishReplay()
+	return replay.finishReplay()
 }
 
 // copyNewestAccess keeps an earlier point from reviving a user, a password or a permission.
@@ -228,11 +229,6 @@ func (p *Point) copyNewestAccess(ctx context.Context, state []byte) ([]byte, err
 		return nil, err
 	}
 	return mvcc.CopyAccess(state, newestState)
-}
-
-func (a Archive) readState(ctx context.Context, manifest *Manifest) ([]byte, error) {
-	last, err := a.readChanges(ctx, manifest.Changes[len(manifest.Changes)-1])
-	return last.state, err
 }
 
 // changeFile is a decoded archivepb.ChangeFile.

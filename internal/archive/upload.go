@@ -124,8 +124,10 @@ func (u *fileUploads) waitForFiles(readErr error) (files []File, _ error) {
 	return files, err
 }
 
-// uploadChanges stores the events after archivedRevision, and the state of point.
-func (a *archiver) uploadChanges(ctx context.Context, point *archivepb.Point, archivedRevision int64) ([]File, error) {
+// uploadChanges stores the events after archivedRevision up to point, and storedState.
+func (a *archiver) uploadChanges(
+	ctx context.Context, point *archivepb.Point, archivedRevision int64, storedState []byte,
+) ([]File, error) {
 	if point.Revision < archivedRevision {
 		return nil, fmt.Errorf("%w: the cluster is at revision %d, below %d", errGap, point.Revision, archivedRevision)
 	}
@@ -149,7 +151,7 @@ func (a *archiver) uploadChanges(ctx context.Context, point *archivepb.Point, ar
 			a.indexer.addPage(response.Page)
 		}
 		if request == nil {
-			message.State = point.State
+			message.State = storedState
 		}
 		if len(uploads.files) >= smallPointFileCount {
 			encoder = fastEncoder

@@ -25,3 +25,11 @@ func DescribeState(encodedState []byte) (StateDescription, error) {
 		decoded.purgeRevision, decoded.clusterVersion, decoded.migration.CutoverRevision,
 	}, err
 }
+
+// GetStateVersion returns the ClusterVersion of DescribeState without decoding the rest, or zero for an empty state.
+func GetStateVersion(encodedState []byte) clusterversion.Version {
+	if len(encodedState) == 0 {
+		return 0
+	}
+	return clusterversion.Version(encodedState[0])
+}
