@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -81,7 +82,7 @@ func (s *session) listEtcdLeases(ctx context.Context) ([]*pb.LeaseStatus, error)
 			return response.GetLeases(), err
 		}
 	}
-	return nil, status.Errorf(codes.Unavailable,
+	return nil, fmt.Errorf(
 		"%s lists the leases of a member that has answered no linearizable read; pass the members' own addresses in --from", s.etcd.name)
 }
 
