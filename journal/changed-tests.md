@@ -181,3 +181,11 @@ adapted copies, which pass. No verdict of a script changed.
 
 `TestStagesAreReportedForEachMember` required equal counts of `admit` and `apply` within one step, and had 76 and 78 on two cores. The members' metrics are read while writes are in flight, so the test was wrong.
 It now requires the same equality of the members' counts once no command is in flight, and that the step's counts do not exceed those.
+
+## Two tests that had been weakened
+
+`TestProgressFollowsReadsOnAnyServerWithoutFurtherRequests` had been reduced to one notification within a second, which a proxy's heartbeats supply by themselves.
+It requires six again, each after its own request, which heartbeats cannot. It passed 30 of 30 runs at a load average of 112 on 32 cores.
+
+`TestLaterAllocationsHaveHugePageAdviceWithoutResidentMemory` was skipped by the product's own predicate. It now reads the process's limits itself. Failing in CI
+instead was considered, but a machine with a real limit would then fail although the product is right.

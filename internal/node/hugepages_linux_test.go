@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 	"unsafe"
@@ -42,7 +43,11 @@ func TestLaterAllocationsHaveHugePageAdviceWithoutResidentMemory(t *testing.T) {
 	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
 		t.Skip("the kernel has no transparent huge pages")
 	}
-	if isMappedMemoryLimited() {
+	// The product's own predicate must not decide this, or a defect in it would skip the test.
+	limits, limitsErr := os.ReadFile("/proc/self/limits")
+	overcommitMode, modeErr := os.ReadFile("/proc/sys/vm/overcommit_memory")
+	require.NoError(t, limitsErr)
+	if modeErr != nil || overcommitMode[0] == '2' || regexp.MustCompile(`Max (address space|data size) +\d`).Match(limits) {
 		t.Skip("mapped memory is limited, so no advice is given")
 	}
 	const limitBytes = 4 << 30

@@ -5,22 +5,33 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 	"github.com/voskar-cloud/revstore/test/internal/processtest"
 )
 
-// checkProgressAfterRequest sends one progress request, and then expects the revision of a read that follows a write of
-// an unwatched key. It fails if those took longer than the time that a request covers.
-func checkProgressAfterRequest(ctx context.Context, watcher clientv3.Watcher, writer, reader clientv3.KV) error {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+// checkPromptProgress expects six notifications within a second, in which a proxy has at most five heartbeats.
+func checkPromptProgress(ctx context.Context, watcher clientv3.Watcher, writer, reader clientv3.KV) (err error) {
+	const notificationCount = 6
+	ctx, cancel := context.WithTimeout(ctx, (notificationCount-2)*deltapb.HeartbeatInterval)
 	defer cancel()
 	responses := watcher.Watch(ctx, idleKey, clientv3.WithProgressNotify(), clientv3.WithCreatedNotify())
 	<-responses
+	for index := 0; index < notificationCount && err == nil; index++ {
+		err = checkProgressAfterRequest(ctx, watcher, responses, writer, reader)
+	}
+	return err
+}
+
+// checkProgressAfterRequest sends one progress request, and then expects the revision of a read that follows a write of
+// an unwatched key. It fails if those took longer than the time that a request covers.
+func checkProgressAfterRequest(
+	ctx context.Context, watcher clientv3.Watcher, responses clientv3.WatchChan, writer, reader clientv3.KV,
+) error {
 	err := watcher.RequestProgress(ctx)
 	if err != nil {
 		return err
@@ -57,7 +68,7 @@ func TestProgressFollowsReadsOnAnyServerWithoutFurtherRequests(t *testing.T) {
 		// The first proxy forwards the read, and holder answers it from its copy.
 		for _, reader := range []clientv3.KV{writer, first, holder} {
 			processtest.WaitUntilSucceeds(t, func() error {
-				return checkProgressAfterRequest(c.Context, watcher, writer, reader)
+				return checkPromptProgress(c.Context, watcher, writer, reader)
 			})
 		}
 	}
