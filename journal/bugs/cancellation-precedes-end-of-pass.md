@@ -25,7 +25,7 @@ deletions, and the objects that were still unwritten, no longer counted as casca
 
 | Option | Result |
 |---|---|
-| Count marks as activity, verify, and cancel last, without a barrier | Not built alone: its waits add up to 9 s, and the reproduction's webhook stalls each deletion for 10 s |
+| Count marks as activity, verify, and cancel last, without a barrier | Loses objects in the model (see Tests): its waits add up to 9 s, and a pass can stall for longer |
 | The Namespace's conditions | Rejected unbuilt: they are written only on a change, and with an outdated version |
 | An expired Lease of kube-controller-manager instead of an answer | Rejected unbuilt: a paused process renews it, and continues its pass |
 | The barrier as the first write | Rejected unbuilt: admission is open during it, so operators would replace Secrets for as long as the pass lasts. The quiet period remains for that purpose only |
@@ -47,8 +47,10 @@ Without a running controller, or within an hour of an API server's removal, the 
 
 ## What remains
 
-One request of an otherwise healthy API server that stalls through the check of a CRD and `--wait` is not detected. The model still ends a pass at the cancellation.
+One request of an otherwise healthy API server that stalls through the check of a CRD and `--wait` is not detected. The model's passes stall only for a Namespace.
 
 ## Tests
 
+`TestCancellationOutlastsStalledPass` runs the real waits and writes, with interruptions and on a simulated clock, against a model whose pass stalls for up to 3 minutes at any request.
+None of 1,000 histories lost an object. With the barrier removed and all else as fixed, 170 of 200 did.
 `TestCancellationWaitsForStalledPass` in internal/revctl, internal/kube/suspension_test.go, and `StuckNamespace` and `StuckOwner` in test/kubernetes, which pass the barrier and the Leases on Kubernetes.

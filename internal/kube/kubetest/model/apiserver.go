@@ -43,6 +43,8 @@ type Cluster struct {
 	podCounts map[string]int
 	// hasEagerOperator enables deleteEagerly.
 	hasEagerOperator bool
+	// hasTimedPass leaves the content of Namespaces to a StalledDeletion.
+	hasTimedPass bool
 	// hasGracefulExits lets the Pods of Jobs exit with 0 while they are terminating.
 	hasGracefulExits bool
 	// racingRevisions are those at which a user deleted an object under a deleted parent, or removed a reference to a

@@ -74,7 +74,8 @@ func (c *Cluster) listDeletableContent(container *incarnation) []*incarnation {
 
 // deleteContent is the namespace controller and the API server's CRD finalizer.
 func (c *Cluster) deleteContent(container *incarnation) {
-	if container.isIntact() || isSuspended(container) && container.staleDeletionCount == 0 {
+	if container.isIntact() || isSuspended(container) && container.staleDeletionCount == 0 ||
+		c.hasTimedPass && container.Kind == Namespace {
 		return
 	}
 	container.staleDeletionCount = max(container.staleDeletionCount-1, 0)
