@@ -36,7 +36,7 @@ func TestKubectlRewind(t *testing.T) {
 		"UndoWithoutList": testPluginUndoWithoutList, "PruneOfOwnPermission": testPluginPruneOfOwnPermission,
 		"LeftObject": testPluginLeftObject, "ServerSideApply": testPluginServerSideApply,
 		"LargeRequests": testPluginLargeRequests, "RepeatedJob": testPluginRepeatedJob,
-		"UnservedVersion": testPluginUnservedVersion,
+		"UnservedVersion": testPluginUnservedVersion, "AdoptionAfterPlan": testPluginAdoptionAfterPlan,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

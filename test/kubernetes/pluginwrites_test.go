@@ -138,3 +138,22 @@ func testPluginUnservedVersion(plane *aggregatedPlane, admin *operator) {
 	require.Equal(user.t, "deleted updated",
 		admin.getField("gizmos", "{.items[*].metadata.name}{.items[*].metadata.labels.color}"))
 }
+
+// testPluginAdoptionAfterPlan gives an older object to a pruned one between the plan and its confirmation. The user
+// cannot read Secrets.
+func testPluginAdoptionAfterPlan(plane *aggregatedPlane, admin *operator) {
+	user := plane.newUser(admin, "editor", "edit", historyRole)
+	user.runScript("kubectl create configmap older && kubectl create secret generic older")
+	revision := admin.getRevision()
+	user.runScript("kubectl create configmap owner")
+	patch := `{"metadata": {"ownerReferences": [{"apiVersion": "v1", "kind": "ConfigMap", "name": "owner", "uid": "` +
+		user.getField("cm/owner", uidPath) + `"}]}}`
+	for dependent, expectedText := range map[string]string{
+		"cm/older": "would delete configmap/older", "secret/older": "dependents that you cannot read",
+	} {
+		user.requireFailure(`rm -f ~/prompt
+{ until grep -qs -e Apply -e Error ~/prompt; do sleep 0.05; done; kubectl patch `+dependent+` -p '`+patch+`' >&2; echo yes; } |
+kubectl rewind restore cm/owner --prune --revision `+revision+` 2>~/prompt || { cat ~/prompt; false; }`, expectedText)
+		user.runScript("kubectl get cm/owner && kubectl patch " + dependent + ` -p '{"metadata": {"ownerReferences": null}}'`)
+	}
+}

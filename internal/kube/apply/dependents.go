@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -291,6 +292,21 @@ func (p *Plan) refuseCollateralDeletions(ctx context.Context, steps []*plan.Step
 		}
 	}
 	return isRefused, e.Err
+}
+
+// RecheckPrunes fails with client.ErrConflict if one of prunes, which are steps of the plan, has become a conflict. It
+// replaces the guards of Apply for writes through the API server.
+func (p *Plan) RecheckPrunes(ctx context.Context, prunes []*plan.Step) error {
+	prunes = copySteps(prunes)
+	if err := p.evaluateSteps(ctx, prunes); err != nil {
+		return err
+	}
+	for _, step := range prunes {
+		if step.Action == kube.ActionConflict {
+			return fmt.Errorf("%w: %s: %s", client.ErrConflict, step.Ref, strings.Join(step.Details, "; "))
+		}
+	}
+	return nil
 }
 
 // checkEndpointsDeletion refuses to prune a Service whose Endpoints are older, or are neither pruned nor rebuilt. The

@@ -13,6 +13,7 @@ import (
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
+	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/apply"
 	"github.com/voskar-cloud/revstore/internal/kube/kinds"
@@ -37,6 +38,27 @@ func (g *Gateway) CheckPlan(ctx context.Context, planned *apply.Plan) error {
 	}
 	g.lostOwners = planLostOwners(planned.Steps)
 	return nil
+}
+
+// recheckPrunes fails with client.ErrConflict if the garbage collector would now extend a prune among steps to an
+// object that must survive. An adoption does not change the resourceVersion of the owner, so no precondition covers it.
+func (g *Gateway) recheckPrunes(ctx context.Context, planned *apply.Plan, steps []*plan.Step) error {
+	prunes := slices.DeleteFunc(slices.Clone(steps), func(step *plan.Step) bool {
+		return step.Action != kube.ActionDelete || step.SelectorService != nil
+	})
+	if len(prunes) == 0 {
+		return nil
+	}
+	refusals, err := g.findHiddenDependencies(ctx, &apply.Plan{SourceRevision: planned.SourceRevision, Steps: prunes})
+	for _, step := range prunes {
+		if err == nil && refusals[step] != "" {
+			err = fmt.Errorf("%w: %s: %s", client.ErrConflict, step.Ref, refusals[step])
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return planned.RecheckPrunes(ctx, prunes)
 }
 
 // hasHiddenSource reports whether the live object of step existed at sourceRevision, at which the view lacks it. The

@@ -25,6 +25,9 @@ import (
 // maxAttempts bounds the repetitions of a write whose object gets concurrent status updates.
 const maxAttempts = 30
 
+// pruneCheckInterval is the maximum age of the last recheckPrunes, which reads the whole namespace, at a deletion.
+const pruneCheckInterval = 3 * time.Second
+
 func newUIDTable(steps []*plan.Step) uidTable {
 	uids := uidTable{}
 	for _, step := range steps {
@@ -50,6 +53,7 @@ func (g *Gateway) ApplyPlan(ctx context.Context, planned *apply.Plan, reportProg
 	writer := &planWriter{Gateway: g, uids: newUIDTable(steps), reportProgress: reportProgress}
 	writer.progress.TotalCount = len(steps)
 	delayIndex := slices.IndexFunc(steps, func(step *plan.Step) bool { return step.IsDelayed })
+	var checkTime time.Time
 	for index, step := range steps {
 		if index == delayIndex {
 			select {
@@ -57,6 +61,12 @@ func (g *Gateway) ApplyPlan(ctx context.Context, planned *apply.Plan, reportProg
 				return ctx.Err()
 			case <-time.After(kinds.InformerDelay):
 			}
+		}
+		if index == 0 || step.Action == kube.ActionDelete && time.Since(checkTime) > pruneCheckInterval {
+			if err := g.recheckPrunes(ctx, planned, steps[index:]); err != nil {
+				return err
+			}
+			checkTime = time.Now()
 		}
 		if err := writer.writeStep(ctx, step); err != nil {
 			return fmt.Errorf("%s %s: %w", step.Action, step.Ref, err)
