@@ -35,8 +35,7 @@ var errUnconfirmedDenial = grpcstatus.Error(codes.Unavailable,
 func (s *service) authorizeUnary(
 	ctx context.Context, method string, request any, handler grpc.UnaryHandler,
 ) (response any, err error) {
-	store, policy, stream := s.Backend.GetStore(), methodPolicies[method], grpcserver.GetStream(ctx)
-	access := store.GetAccess()
+	access, policy, stream := s.getAccess(), methodPolicies[method], grpcserver.GetStream(ctx)
 	checkAccess := func() error { return s.checkRequest(s.identifyCaller(stream, true), policy.access, request) }
 	switch {
 	case policy.check == checkAfterBarrier && s.Proxy == nil:
@@ -55,7 +54,7 @@ func (s *service) authorizeUnary(
 		return nil, err
 	}
 	response, err = s.superviseUnary(ctx, method, request, handler)
-	if store.GetAccess() != access && isRepeatable(method, request) {
+	if s.getAccess() != access && isRepeatable(method, request) {
 		if denial := s.confirmDenial(ctx, method, request, checkAccess); denial != nil {
 			encoded, _ := response.(mem.BufferSlice)
 			encoded.Free()

@@ -21,7 +21,7 @@ var errNoPeerAnswered = grpcstatus.Error(codes.FailedPrecondition, "revstore: th
 // getRecoveryAccess returns the users and roles for a call that works without a majority. A member with an empty or
 // old disk has not applied the enabling of authentication, so it asks the others. isIsolated reports that none answered.
 func (s *service) getRecoveryAccess(ctx context.Context) (access *auth.State, isIsolated bool) {
-	applied, member := s.Backend.GetStore().GetAccess(), s.Backend.GetStatus()
+	applied, member := s.getAccess(), s.Backend.GetStatus()
 	if applied.IsEnabled() || s.FetchPeerAccess == nil || member.IsServing && member.LeaderID != 0 {
 		return applied, false
 	}

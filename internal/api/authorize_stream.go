@@ -54,7 +54,7 @@ func getAccessGuard(ctx context.Context) *accessGuard {
 // getGrant returns the same pointer until the users or roles change.
 func (g *accessGuard) getGrant() *grant {
 	current := g.current.Load()
-	if current == nil || current.access != g.service.Backend.GetStore().GetAccess() {
+	if current == nil || current.access != g.service.getAccess() {
 		// A token that was valid does not expire while its stream is open.
 		current = new(g.service.identifyCaller(g.stream, current == nil || current.caller.Revision == 0))
 		g.current.Store(current)

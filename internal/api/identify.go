@@ -104,7 +104,7 @@ func newGrant(access *auth.State, caller auth.Identity, err error) grant {
 
 // identifyCaller does not block. With canExpire, it refuses a token that has been idle for too long.
 func (s *service) identifyCaller(stream *grpcserver.Stream, canExpire bool) grant {
-	return s.identifyCallerWith(s.Backend.GetStore().GetAccess(), stream, canExpire)
+	return s.identifyCallerWith(s.getAccess(), stream, canExpire)
 }
 
 func (s *service) identifyCallerWith(access *auth.State, stream *grpcserver.Stream, canExpire bool) grant {

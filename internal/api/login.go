@@ -37,7 +37,7 @@ func (s *authServer) handleAuthenticate(ctx context.Context, request *pb.Authent
 		if s.tryAccessBarrier(ctx, accessBarrierTimeout) != nil {
 			return nil, errUnconfirmedLoginFailure
 		}
-		if current := s.Backend.GetStore().GetAccess(); current != access {
+		if current := s.getAccess(); current != access {
 			token, err = s.issueToken(ctx, current, request)
 		}
 	}

@@ -30,7 +30,7 @@ func (c *renewalCall) forwardRenewalBatch(renewals []*renewal) {
 	renewals = slices.DeleteFunc(renewals, func(r *renewal) bool {
 		refusal := cmp.Or(r.Err(), err)
 		if refusal == nil {
-			refusal = c.authorizeOnEtcd(ctx, newGrant(c.Backend.GetStore().GetAccess(), r.caller, nil), r.request)
+			refusal = c.authorizeOnEtcd(ctx, newGrant(c.getAccess(), r.caller, nil), r.request)
 		}
 		if auth.IsDenial(refusal) {
 			r.finishAttempt(newDeniedRenewal(r.request, refusal), nil)

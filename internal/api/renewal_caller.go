@@ -68,7 +68,7 @@ func (c *renewalCall) identifyRenewal(chain []auth.Credentials) grant {
 	if granted := *c.guard.getGrant(); !c.isShared() || errors.Is(granted.err, auth.ErrUntrustedProxy) {
 		return granted
 	}
-	access := c.Backend.GetStore().GetAccess()
+	access := c.getAccess()
 	if !access.NeedsIdentity() {
 		return newGrant(access, auth.Identity{}, nil)
 	}

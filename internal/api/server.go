@@ -203,6 +203,9 @@ func NewServer(config Config) *Server {
 		Limiter: base.limiter, Calls: &base.gatewayCalls, MaxReceiveBytes: config.MaxRequestBytes + receiveMarginBytes,
 		RequestTimeout: config.RequestTimeout, IsRefusal: isRefusal,
 	})
+	if config.Etcd != nil {
+		go base.pollEtcdAccess(stopping)
+	}
 	go server.Serve(loopback.GetListener()) //nolint:errcheck // It returns only after Shutdown.
 	return &Server{
 		GRPC: server, HTTP: base.newHTTPHandler(), Gateway: gatewayHandler, GetStatus: config.Backend.GetStatus,

@@ -36,6 +36,7 @@ type service struct {
 	// excessWatchCount counts the attempts to watch beyond unconditionalStreamCount.
 	excessWatchCount atomic.Int64
 	etcdRevisions    etcdRevisions
+	etcdAccess       atomic.Pointer[etcdAccess]
 	tokens           tokenCache
 }
 

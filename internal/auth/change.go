@@ -265,10 +265,8 @@ func (e *editor) revokePermission() error {
 // whose password is unchanged keeps its tokens. It takes ownership of copied.
 func (s *State) ReplaceWith(copied *accesspb.State) *State {
 	copied.Sequence = s.message.Sequence + 1
-	slices.SortFunc(copied.Users, func(a, b *accesspb.User) int { return bytes.Compare(a.Name, b.Name) })
-	slices.SortFunc(copied.Roles, func(a, b *accesspb.Role) int { return bytes.Compare(a.Name, b.Name) })
+	sortState(copied)
 	for _, next := range copied.Users {
-		slices.SortFunc(next.Roles, bytes.Compare)
 		// The salt of the hash is the entropy, since each founder must derive the same key from a file.
 		replaceTokenKey(next, copied.Sequence, nil)
 		if previous := s.FindUser(string(next.Name)); previous != nil && bytes.Equal(previous.TokenKey, next.TokenKey) {
@@ -276,4 +274,27 @@ func (s *State) ReplaceWith(copied *accesspb.State) *State {
 		}
 	}
 	return NewState(copied)
+}
+
+// WithRolesOf returns s with the users and roles of later, which is from etcd and has no passwords. Each user keeps the
+// password and the tokens that it has in s.
+func (s *State) WithRolesOf(later *accesspb.State) *State {
+	merged := proto.CloneOf(later)
+	merged.IsEnabled, merged.Sequence = s.IsEnabled(), s.GetSequence()
+	sortState(merged)
+	for _, user := range merged.Users {
+		if known := s.FindUser(string(user.Name)); known != nil {
+			user.PasswordHash, user.HasNoPassword = known.PasswordHash, known.HasNoPassword
+			user.TokenKey, user.KeySequence = known.TokenKey, known.KeySequence
+		}
+	}
+	return NewState(merged)
+}
+
+func sortState(message *accesspb.State) {
+	slices.SortFunc(message.Users, func(a, b *accesspb.User) int { return bytes.Compare(a.Name, b.Name) })
+	slices.SortFunc(message.Roles, func(a, b *accesspb.Role) int { return bytes.Compare(a.Name, b.Name) })
+	for _, user := range message.Users {
+		slices.SortFunc(user.Roles, bytes.Compare)
+	}
 }

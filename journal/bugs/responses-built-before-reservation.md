@@ -27,7 +27,8 @@ A watch response of the JSON gateway now waits for the memory of one chunk. It i
 ## Tests
 
 `TestConcurrentLargeCallsOfEveryMethodStayWithinBudget` in test/resources sends 400 calls with a large request for each row of the
-method table, and 400 for each of 20 methods with a large response. Its peak was 232 MiB in three runs, and 2.4 GiB in the old code.
+method table, and 400 for each of 20 methods with a large response. Its peak was at most 246 MiB in 29 runs, and 2.4 GiB in the old code.
+That is mostly garbage below Go's limit, so the test now lowers that limit to 192 MiB for a margin.
 Also `TestSplitCopiesNoEvent` and `TestGatewayWaitsForMemoryOfOneChunk`.
 
 ## Cost

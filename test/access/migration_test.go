@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -61,10 +62,34 @@ func TestRevocationOnEtcdAppliesToStoreWithoutFollow(t *testing.T) {
 	require.NoError(t, follower.Kill())
 	f.requireTenantIsRestricted(f.GetEndpoints()[0])
 
+	tenant := f.newClient("tenant", f.GetEndpoints()...)
+	etcd.requireSuccess(etcd.root.Put(f.Context, "/unwatched", "value")) // See addUsers.
+	revoked := f.startWatch(tenant, ownPrefix)
+	waitUntilFails := func(expected error) {
+		require.Eventually(t, func() bool {
+			_, err := tenant.Get(f.Context, ownPrefix+"key")
+			return errors.Is(err, expected)
+		}, clustertest.Timeout, 10*time.Millisecond)
+	}
+
 	etcd.revokePrefix(ownPrefix)
-	_, err := etcd.newClient("tenant", etcd.GetEndpoints()...).Put(f.Context, ownPrefix+"key", "revoked")
+	waitUntilFails(rpctypes.ErrPermissionDenied)
+	_, err := tenant.Put(f.Context, ownPrefix+"key", "revoked")
 	require.ErrorIs(t, err, rpctypes.ErrPermissionDenied)
-	_, err = f.newClient("tenant", f.GetEndpoints()...).Put(f.Context, ownPrefix+"key", "revoked")
+	f.requireDeniedWatch(revoked)
+	etcd.requireEvent(f.startWatch(f.newClient("tenant", f.GetEndpoints()...), readablePrefix), readablePrefix+"key")
+
+	etcd.requireSuccess(etcd.root.UserDelete(f.Context, "tenant"))
+	waitUntilFails(rpctypes.ErrAuthFailed)
+}
+
+func TestPasswordChangeOnEtcdAppliesToStoreWithoutFollow(t *testing.T) {
+	t.Parallel()
+	etcd := startEnabledFixture(t, localcluster.Config{Binary: clustertest.FindTool(t, "etcd")})
+	f, follower, _ := startMigration(t, etcd)
+	require.NoError(t, follower.Kill())
+	etcd.requireSuccess(etcd.root.UserChangePassword(f.Context, "tenant", "new password"))
+	_, err := f.newClient("", f.GetEndpoints()...).Authenticate(f.Context, "tenant", password)
 	require.NoError(t, err, "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: only migrate follow and cutover copy a change of etcd's users and roles")
+	t.Skip("expected failure: only migrate follow and cutover copy the passwords of etcd, which needs a snapshot")
 }

@@ -156,6 +156,8 @@ func callConcurrently(
 func TestConcurrentLargeCallsOfEveryMethodStayWithinBudget(t *testing.T) {
 	cluster := clustertest.StartCluster(t, localcluster.Config{
 		ExtraFlags: []string{fmt.Sprint("--memory-budget=", methodBudgetBytes), "--bcrypt-cost=4"},
+		// Garbage would otherwise fill 90% of the budget, and a late collection on a loaded host the rest.
+		Environment: []string{"GOMEMLIMIT=192MiB"},
 	})
 	var connections []*grpc.ClientConn
 	for range connectionCount {
