@@ -292,8 +292,11 @@ func (i *instance) recordForeignContact(handshake transport.Handshake) {
 	}
 }
 
-// choosePeerURL picks at random, so that repeated attempts find the reachable one of a member's URLs.
+// choosePeerURL picks at random if no URL is known to work, so that repeated attempts find the reachable one.
 func (i *instance) choosePeerURL(memberID uint64) string {
+	if connectedURL := i.transport.GetConnectedURL(memberID); connectedURL != "" {
+		return connectedURL
+	}
 	urls := i.transport.GetPeerURLs(memberID)
 	if len(urls) == 0 {
 		return ""

@@ -174,3 +174,19 @@ func TestRestartedLeaderReadsUncommittedEntriesWithoutMutex(t *testing.T) {
 	})
 	require.NoError(t, err)
 }
+
+// Raft delivers only 4 MiB of committed entries at the start, and the rest while the member runs.
+func TestScenarioStalledLogReadDoesNotBlockReplay(t *testing.T) {
+	runBulkScenario(t, 2, func(c *cluster, members []*member) {
+		leader, follower := members[0], members[1]
+		for range 16 {
+			appendLargeEntry(c, leader, 384<<10)
+		}
+		requireWrite(c, follower)
+		readCount := stallLogReads(c, follower, 5*time.Second)
+		restartMember(follower)
+		requireCondition(c, "the follower reads its log", func() bool { return *readCount > 0 })
+		stopMembers(members[2])
+		requireWrite(c, leader)
+	})
+}

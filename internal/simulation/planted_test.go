@@ -191,7 +191,7 @@ var scriptedBugs = []plantedBug{
 	{"StalledLogReadDoesNotBlockLeader", []edit{
 		{"consensus/outlier/transfer.go", " || leader.ReadDuration >= timeout", ""},
 	}, "no progress"},
-	{"StalledLogReadDoesNotBlockFollower", []edit{readLogUnderMutex}, "read its log under the mutex"},
+	{"StalledLogReadDoesNotBlockReplay", []edit{readLogUnderMutex}, "read its log under the mutex"},
 	{"WaitNamesStalledVoter", []edit{{"consensus/recovery.go", "n.getLogStall() > 0", "false"}}, "until the wait names"},
 	{"StalledMemberCountsForNoChange", []edit{
 		{"consensus/leader.go", " && n.leadership.absence.GetLogStall(n.now, id) == 0", ""},
@@ -302,6 +302,10 @@ var scriptedBugs = []plantedBug{
 	{"ProbeOfErasedFollowerCarriesOneEntry", []edit{
 		{"consensus/storage.go", "MaxSizePerMsg:             0", "MaxSizePerMsg: 1 << 16"},
 	}, "a probe of member [0-9]+ has"},
+	{"BacklogShrinksAfterPause", []edit{
+		{"consensus/catchup/stream.go", "max(1, previousCount-s.inflights.Count())", "min(1, previousCount+1)"},
+	}, "after its pause"},
+	{"SlowInstallationNeedsOneSnapshot", []edit{{"consensus/checkpoint.go", "n.announceInstallation()", ""}}, "snapshots were transferred"},
 	{"LaggingFollowerReceivesItsBacklogInBursts", []edit{
 		{"consensus/leader.go", "else if n.isBacklogLarge(index)", "else if false"},
 	}, "messages at once"},

@@ -133,7 +133,7 @@ func (t *Transport) connectPeer(ctx context.Context, id uint64, peerURL string) 
 	if err != nil {
 		return nil, err
 	}
-	connection := &link{Conn: socket, socket: socket, sentBytes: t.metrics.sentBytes.WithLabelValues(strconv.FormatUint(id, 16))}
+	connection := &link{Conn: socket, socket: socket, peerURL: peerURL, sentBytes: t.metrics.sentBytes.WithLabelValues(strconv.FormatUint(id, 16))}
 	if target.Scheme == "https" {
 		connection.Conn = tls.Client(socket, t.newTLSConfig(target.Hostname()))
 	}

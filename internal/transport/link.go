@@ -20,6 +20,7 @@ type link struct {
 	// Conn is socket, or a TLS connection over it.
 	net.Conn
 	socket    *socket
+	peerURL   string
 	sentBytes prometheus.Counter
 
 	// writeMutex is held from taking the sender's queue until it is written, and guards the fields below.

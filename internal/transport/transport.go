@@ -168,6 +168,22 @@ func (t *Transport) GetPeerURLs(id uint64) []string {
 	return urls
 }
 
+// GetConnectedURL returns the URL through which messages currently reach peer id, or the empty string.
+func (t *Transport) GetConnectedURL(id uint64) string {
+	t.mutex.RLock()
+	sender := t.senders[id]
+	t.mutex.RUnlock()
+	if sender == nil {
+		return ""
+	}
+	sender.mutex.Lock()
+	defer sender.mutex.Unlock()
+	if sender.link == nil {
+		return ""
+	}
+	return sender.link.peerURL
+}
+
 // reconcileSender starts or stops the sender for peer id. The caller holds t.mutex.
 func (t *Transport) reconcileSender(id uint64) {
 	_, isConfigured := t.configuredURLs[id]

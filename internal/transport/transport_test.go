@@ -284,3 +284,11 @@ func TestTentativeIDIsAcceptedOnlyAtItsPeerURL(t *testing.T) {
 	sendWhenConnected(t, first, 2, []byte("confirmed"))
 	require.Equal(t, "confirmed", string(receiveValue(t, second.messages)))
 }
+
+func TestConnectedURLIsOneThatWorks(t *testing.T) {
+	first, second := startMember(t, transport.Config{ClusterID: 1, MemberID: 1}, false), startMember(t, transport.Config{ClusterID: 1, MemberID: 2}, false)
+	require.Empty(t, first.GetConnectedURL(2))
+	first.SetPeers(map[uint64][]string{2: {"not a URL", second.url}}, 1)
+	sendWhenConnected(t, first, 2, []byte("message"))
+	require.Equal(t, second.url, first.GetConnectedURL(2))
+}

@@ -13,3 +13,5 @@
 **Cost.** If the receiver's own link is below 64 MB/s, it ends at the leader, and each change discards the files in which two sources differ.
 
 **Tests.** `TestSlowSnapshotSourceIsReplacedByFastest`, `TestStallLastsOnlyWhileNoRequestReceivesBytes`.
+
+**A stalled peer URL.** The same tester gave each member two peer URLs, one of which hung. A fetch picked one at random, and waited 30 s or more on the leader's. It now uses the URL through which the transport is connected. `TestConnectedURLIsOneThatWorks` covers the transport's part.
