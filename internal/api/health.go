@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/api/v3/version"
 
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
@@ -155,7 +156,8 @@ func (s *service) listAlarmTypes(ctx context.Context) (alarmTypes []pb.AlarmType
 	if s.Proxy == nil || s.Backend.GetStatus().LeaderID == 0 {
 		return alarmTypes, nil
 	}
-	encoded, err := s.Forwarder.ForwardUnary(ctx, pb.Maintenance_Alarm_FullMethodName, &pb.AlarmRequest{}, true, mvcc.UnaccountedBytes)
+	encoded, err := s.Forwarder.ForwardUnary(
+		rpcmeta.WithOwnCall(ctx), pb.Maintenance_Alarm_FullMethodName, &pb.AlarmRequest{}, true, mvcc.UnaccountedBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -76,6 +76,9 @@ func passMetadata(ctx context.Context) context.Context {
 }
 
 func (f *Forwarder) newOutgoingContext(ctx context.Context) context.Context {
+	if rpcmeta.IsOwnCall(ctx) {
+		return metadata.NewOutgoingContext(ctx, nil)
+	}
 	key, clientID := rpcmeta.SharedConnectionKey, uint64(0)
 	if f.marksCalls {
 		key = rpcmeta.ForwardedKey

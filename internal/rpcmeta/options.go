@@ -97,3 +97,13 @@ func AllowWithoutQuorum(ctx context.Context) context.Context {
 func IsAllowedWithoutQuorum(ctx context.Context) bool {
 	return HasKey(ctx, withoutQuorumKey)
 }
+
+type ownCallKey struct{}
+
+// WithOwnCall returns a context whose call a proxy sends with its own identity, and not on behalf of a client.
+func WithOwnCall(ctx context.Context) context.Context {
+	return context.WithValue(ctx, ownCallKey{}, true)
+}
+
+// IsOwnCall reports whether ctx is from WithOwnCall.
+func IsOwnCall(ctx context.Context) bool { return ctx.Value(ownCallKey{}) != nil }

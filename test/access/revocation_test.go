@@ -3,6 +3,7 @@ package access
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -52,6 +53,17 @@ func (f *fixture) requireEvent(events clientv3.WatchChan, key string) {
 func (f *fixture) listPaths() []string {
 	proxy := f.addProxy("proxy", f.GetEndpoints()...)
 	return []string{f.GetEndpoints()[0], proxy.ClientURL, f.addProxy("proxy", proxy.ClientURL).ClientURL}
+}
+
+func TestHealthNeedsNoIdentityOnAnyPath(t *testing.T) {
+	t.Parallel()
+	f := startEnabledFixture(t, localcluster.Config{})
+	for _, url := range f.listPaths() {
+		processtest.WaitUntilSucceeds(t, func() error {
+			_, err := processtest.FetchURL(http.DefaultClient, url+"/health")
+			return err
+		})
+	}
 }
 
 func TestRevocationEndsOnlyAffectedWatchers(t *testing.T) {
