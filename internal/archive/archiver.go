@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -105,6 +106,10 @@ type archiver struct {
 	// before its last point. Only a base after that point fulfills the request, because a killed archiver can have left
 	// purged versions under the point's sequence.
 	purgeCount, passedPurgeCount int64
+	// purgeRevision is that of the request purgeCount, or zero. deferredPurgeCount is the last request that the cluster
+	// has been found to lack.
+	purgeRevision      int64
+	deferredPurgeCount atomic.Int64
 	// unaudited are the points that this process has written since its last call of auditPoints.
 	unaudited []*Manifest
 	states    stateEncoder
@@ -264,7 +269,7 @@ func (a *archiver) archivePoints(ctx context.Context) error {
 		case errors.Is(err, errGap):
 			a.Logger.Warn("starting a new base, after a gap", "cause", err)
 			a.discardUpload(ctx)
-			a.hasGap = true
+			a.hasGap, a.passedPurgeCount = true, 0 // The cluster can be one from before a purge.
 		case errors.Is(err, errConflict):
 			a.waitForTakeover(ctx)
 		case err != nil:
@@ -351,6 +356,7 @@ func (a *archiver) archivePoint(ctx context.Context) error {
 		return err
 	}
 	manifest, previous := a.newManifest(point, base), a.status.Newest
+	appliedPurgeCount := a.countAppliedPurges(point.State)
 	var archivedRevision int64
 	switch {
 	case base != nil && (a.upload.clusterID != point.ClusterId || base.Revision > point.Revision):
@@ -360,7 +366,7 @@ func (a *archiver) archivePoint(ctx context.Context) error {
 	default:
 		archivedRevision = previous.Revision
 		a.startUploadIfDue(ctx, manifest.Time)
-		isIdle := base == nil && point.Hash == a.lastHash && a.passedPurgeCount == a.purgeCount
+		isIdle := base == nil && point.Hash == a.lastHash && a.passedPurgeCount == appliedPurgeCount
 		if isIdle && manifest.Time.Sub(previous.Time) < idleInterval {
 			return nil
 		}
@@ -387,7 +393,7 @@ func (a *archiver) archivePoint(ctx context.Context) error {
 			"point", manifest.Sequence, "revision", base.Revision, "bytes", base.GetSizeBytes())
 		a.status.Bases, a.upload, a.failedBaseCount = append(a.status.Bases, manifest), nil, 0
 	}
-	a.hasGap, a.lastHash, a.passedPurgeCount = false, point.Hash, a.purgeCount
+	a.hasGap, a.lastHash, a.passedPurgeCount = false, point.Hash, appliedPurgeCount
 	a.setNewest(manifest)
 	a.unaudited = append(a.unaudited, manifest)
 	return nil

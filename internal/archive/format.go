@@ -22,6 +22,8 @@ const (
 	indexDirectory    = "index"
 	purgeDirectory    = "purges"
 	purgeContent      = "Everything before the next base is to be deleted.\n"
+	// purgeRevisionFormat can follow purgeContent.
+	purgeRevisionFormat = "revision %d\n"
 	// The keys of manifests count down from maxSequence, so that the first one in a list is the newest.
 	maxSequence           = 999_999_999_999
 	sequencesPerDirectory = 10_000

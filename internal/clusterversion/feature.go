@@ -76,6 +76,8 @@ const (
 	RestorePermissions = Feature(V6)
 	// PutOnlyBlocks lets an archiver mark the blocks of a table that have no deletion.
 	PutOnlyBlocks = Feature(V6)
+	// PurgeRequestRevision records the purged revision in a request to purge an archive.
+	PurgeRequestRevision = Feature(V6)
 	// StateDeltas lets an archiver store the state of a point as a delta against an earlier one.
 	StateDeltas = Feature(V6)
 	// JumpNotice makes the jump after a loss keep the revisions up to that of the commit notice with which its entry starts.

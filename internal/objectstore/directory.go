@@ -32,6 +32,9 @@ func (d Directory) CreateObject(_ context.Context, key string, content []byte) e
 		return err
 	}
 	defer file.Close()
+	if err := d.copyOwner(file.File, key); err != nil {
+		return err
+	}
 	if _, err = file.Write(content); err != nil {
 		return &fs.PathError{Op: "write", Path: path, Err: errors.Unwrap(err)}
 	}

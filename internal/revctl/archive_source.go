@@ -71,6 +71,11 @@ func (a *app) openArchiveSource(ctx context.Context, location string, readsLiveS
 	}
 	a.store = scan.NewStore(source.Client, a.connection.kubePrefix)
 	a.store.HasArchive = true
+	if !readsLiveState {
+		for _, period := range slices.Backward(source.ListPeriodsBeforeGap(source.GetOldestRevision())) {
+			a.store.EarlierClients = append(a.store.EarlierClients, period.Client)
+		}
+	}
 	return a.loadEncryptionConfig(ctx)
 }
 

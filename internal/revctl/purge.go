@@ -14,6 +14,8 @@ import (
 	"github.com/spf13/cobra"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 )
 
 const erasePollInterval = 200 * time.Millisecond
@@ -62,7 +64,7 @@ func (a *app) newPurgeCommand() *cobra.Command {
 			purgeRevision = window.Revision
 		}
 		question := fmt.Sprintf("%s\nIrreversibly discard the history of all keys before revision %d?", window, purgeRevision)
-		purgeArchive := func() error { return nil }
+		purgeArchive := func(int64) error { return nil }
 		if hasArchive {
 			var warning string
 			if purgeArchive, warning, err = a.prepareArchivePurge(ctx, location, eraseTimeout); err != nil {
@@ -95,7 +97,10 @@ func (a *app) newPurgeCommand() *cobra.Command {
 		if err := a.waitForErasure(ctx, record, purgeRevision, eraseTimeout); err != nil {
 			return err
 		}
-		return purgeArchive()
+		if !window.clusterVersion.Has(clusterversion.PurgeRequestRevision) {
+			return purgeArchive(0)
+		}
+		return purgeArchive(purgeRevision)
 	})
 	return command
 }
@@ -103,7 +108,7 @@ func (a *app) newPurgeCommand() *cobra.Command {
 // prepareArchivePurge returns the function to call once every member has erased its files, and the warning for it.
 func (a *app) prepareArchivePurge(
 	ctx context.Context, location string, timeout time.Duration,
-) (purgeArchive func() error, warning string, _ error) {
+) (purgeArchive func(revision int64) error, warning string, _ error) {
 	if timeout <= 0 {
 		return nil, "", errors.New("--archive needs a positive --wait, because its new base must follow the erasure")
 	}
@@ -114,15 +119,15 @@ func (a *app) prepareArchivePurge(
 	if err != nil {
 		return nil, "", fmt.Errorf("--archive: %w", err)
 	}
-	purgeArchive = func() error {
-		purgeNumber, err := stored.RequestPurge(ctx)
+	purgeArchive = func(revision int64) error {
+		purgeNumber, err := stored.RequestPurge(ctx, revision)
 		if err != nil {
 			return fmt.Errorf("the archive is not purged: %w", err)
 		}
 		a.printNote("Waiting for the archiver to store a new base, and to delete the earlier files.")
 		waitCtx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		if err := stored.WaitForPurge(waitCtx, purgeNumber); waitCtx.Err() != nil {
+		if err := stored.WaitForPurge(waitCtx, purgeNumber, status.Newest.ClusterID); waitCtx.Err() != nil {
 			return fmt.Errorf("the archive is not purged after %s (--wait); an archiver will do so once it runs, and "+
 				`"revctl archive status" then lists only its new base`, timeout)
 		} else if err != nil {

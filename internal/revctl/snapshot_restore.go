@@ -96,6 +96,11 @@ func (r *snapshotRestore) restoreSource(ctx context.Context, arguments []string)
 		formatID(point.ClusterID),
 		formatTime(point.Time),
 	)
+	if isPending, err := point.HasPendingPurge(ctx); err != nil {
+		return seed.Restored{}, err
+	} else if isPending {
+		r.printNote(`A purge of the archive is pending, and the new cluster can have its versions: repeat "revctl purge --archive" there.`)
+	}
 	r.nextCommand = append(r.nextCommand, "--archive", r.archiveLocation, "--point", fmt.Sprint(point.Newest.Sequence))
 	restored, err := seed.RestoreBackup(ctx, point, r.target, r.at)
 	if explanation := point.ExplainMissingTime(); errors.Is(err, seed.ErrNoState) && explanation != "" {

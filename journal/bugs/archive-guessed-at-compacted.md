@@ -12,6 +12,7 @@ The error meant expired, skipped by a restore, before a cutover, or withdrawn. T
 | `undelete --since` before a gap wrote outdated values | It is refused while a later period has a key to recreate, and names the command to run first | `TestUndeleteFromBeforeGapIgnoresNoLaterVersion` |
 | A restored cluster hid the archived writes that it had skipped | The layout compares each period with the cluster, and serves its skipped end as a branch | `TestRestoredClusterReachesSkippedWrites` |
 | A diff of a set was refused if any gap followed | It lists up to `--to` | `checkDiff` |
+| The type of a CRD that was deleted before a gap was unknown | Names resolve in earlier periods too | `TestTypeThatWasDeletedBeforeGapResolves` |
 | A cluster refused the rescue from which it was restored | The first common revisions are compared too | `TestClusterRestoredToEarlierPointAcceptsLaterBackup` |
 | A rollback just below the window joined two histories | Without the archived commit time, a new base follows. A rewind compares the values of equal revisions | `TestRollbackBelowWindowIsNeitherContinuedNorRewound` |
 | A printed time omitted its row in `--since`, or was refused at a gap's start | A time covers the millisecond that is printed as it | `TestSinceIncludesRowOfPrintedTime`, `TestEveryPrintedTimeIsAccepted` |

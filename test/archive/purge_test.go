@@ -83,3 +83,29 @@ func TestPurgeOfArchiveAcceptsStateBeforeWindow(t *testing.T) {
 	}
 	f.requireRevctlError("outside the history window", f.withArchive("get", "/marker", "--revision", leakRevision)...)
 }
+
+func TestRestoredClusterDoesNotFulfillPendingPurge(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
+	stopArchiver := f.startArchiverInProcess(f.newArchiverConfig(f.Store, time.Hour))
+	leaked := f.putAndWait("leaked").Newest
+	rotatedRevision := f.putAndWait("rotated").Newest.Revision
+	stopArchiver()
+	f.purgeWindow(rotatedRevision)
+	purgeNumber, err := f.RequestPurge(f.ctx, rotatedRevision)
+	require.NoError(t, err)
+
+	_, stderr := f.runRevctl(0, f.withArchive("snapshot", "restore", "--data-dir", t.TempDir())...)
+	require.Contains(t, stderr, "A purge of the archive is pending")
+	f.restoreCluster(1)
+	config := f.newArchiverConfig(f.Store, time.Hour)
+	config.ReplacedClusterID = leaked.ClusterID
+	f.startArchiverInProcess(config)
+	f.startLoad()
+	status := f.waitForStatus(func(status archive.Status) bool { return status.Newest.Sequence > leaked.Sequence+40 })
+	require.Zero(t, status.Bases[len(status.Bases)-1].Base.PurgeCount)
+	require.ErrorContains(t, f.WaitForPurge(f.ctx, purgeNumber, leaked.ClusterID), "repeat the purge")
+
+	f.runRevctl(0, "purge", "--all", "--yes", "--archive", f.location)
+	f.requireRevctlError("outside the history window", f.withArchive("get", "/marker", "--revision", fmt.Sprint(leaked.Revision))...)
+}

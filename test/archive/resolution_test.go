@@ -178,3 +178,24 @@ func TestClusterRestoredToEarlierPointAcceptsLaterBackup(t *testing.T) {
 	f.runRevctl(0, "restore", "/marker", "--from-backup", path, "--yes")
 	require.Equal(t, "skipped", f.getMarker())
 }
+
+func TestTypeThatWasDeletedBeforeGapResolves(t *testing.T) {
+	t.Parallel()
+	const definitionKey, objectKey = "/registry/apiextensions.k8s.io/customresourcedefinitions/widgets.example.com", "/registry/example.com/widgets/shop/first"
+	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
+	f.putValues(definitionKey, `{"apiVersion": "apiextensions.k8s.io/v1", "kind": "CustomResourceDefinition",
+		"metadata": {"name": "widgets.example.com", "uid": "1"}, "spec": {"group": "example.com", "scope": "Namespaced",
+		"names": {"plural": "widgets", "singular": "widget", "kind": "Widget"}, "versions": [{"name": "v1", "served": true, "storage": true}]}}`,
+		objectKey, `{"apiVersion": "example.com/v1", "kind": "Widget", "metadata": {"name": "first", "namespace": "shop", "uid": "2"}}`)
+	f.putValues("/registry/namespaces/shop", `{"apiVersion": "v1", "kind": "Namespace", "metadata": {"name": "shop", "uid": "3"}}`)
+	killArchiver := f.startArchiver()
+	f.putAndWait("first")
+	earlierTime := formatNow()
+	f.deleteKey(objectKey)
+	f.deleteKey(definitionKey)
+	f.putAndWait("second")
+	f.archiveAfterGap(killArchiver)
+	require.Contains(t, f.runWithArchive("get", "widget/first", "-n", "shop", "--at", earlierTime), "kind: Widget")
+	f.runWithArchive("changes", "widgets", "-n", "shop", "--since", earlierTime, "--until", earlierTime)
+	require.Contains(t, f.runWithArchive("undelete", "crd/widgets.example.com", "--since", earlierTime, "--dry-run"), "widgets.example.com/first")
+}

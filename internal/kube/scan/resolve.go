@@ -80,6 +80,9 @@ func (s *Store) FindResource(ctx context.Context, typeName string) (*kube.Resour
 	if s.Backup != nil {
 		return s.Backup.FindResource(ctx, typeName)
 	}
+	if len(s.EarlierClients) > 0 {
+		return s.newEarlierStore().FindResource(ctx, typeName)
+	}
 	for version, err := range s.ListVersions(ctx, kube.SelectRef(kube.Ref{Prefix: s.Prefix, Path: kube.PathCRDs}), client.ListOptions{WithValues: true, PageSize: searchPageSize}) {
 		if err == nil && !isDeletion(version) {
 			newest := s.newVersionEntry(ctx, version)

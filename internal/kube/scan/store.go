@@ -54,6 +54,8 @@ type Store struct {
 	backupRevision int64
 	// HasArchive reports that Client also serves revisions before the cluster's window.
 	HasArchive bool
+	// EarlierClients serve the periods of an archive that no list of Client reaches, newest first. Names resolve in them too.
+	EarlierClients []Client
 	// isOpaque makes every key and value a plain one.
 	isOpaque bool
 	// omitsContent marks a result of NewMetadataStore.
@@ -93,7 +95,15 @@ func (s *Store) HasHistory(ctx context.Context, selection kube.Selection) (bool,
 	if s.Backup != nil {
 		return s.Backup.HasHistory(ctx, selection)
 	}
+	if len(s.EarlierClients) > 0 {
+		return s.newEarlierStore().HasHistory(ctx, selection)
+	}
 	return false, nil
+}
+
+// newEarlierStore returns the Store of the first of EarlierClients.
+func (s *Store) newEarlierStore() *Store {
+	return &Store{Client: s.EarlierClients[0], EarlierClients: s.EarlierClients[1:], Prefix: s.Prefix, Transformers: s.Transformers}
 }
 
 // ReadKeys executes Get operations of single keys in one request. An absent key yields nil.
