@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
 )
 
 // The member still hears the other followers' reports, so it knows how far behind it is.
@@ -98,10 +100,12 @@ func TestScenarioLeaderWaitsForApplyOfMajority(t *testing.T) {
 		store := members[0].process.replica.GetStore()
 		stallApply(8*time.Second, members[2:]...)
 		c.runFor(5 * time.Second)
-		expectedRevision := store.GetRevision()
+		startRevision, expiryCount := store.GetRevision(), c.counts["lease expiry"]
 		c.runFor(2 * time.Second)
+		// Leases still expire, each in one revision.
+		expectedRevision := startRevision + kv.Revision(c.counts["lease expiry"]-expiryCount)
 		if revision := store.GetRevision(); revision != expectedRevision {
-			c.reportViolation("revision rose from %d to %d while a majority was 5s behind", expectedRevision, revision)
+			c.reportViolation("revision is %d, expected %d while a majority is 5s behind", revision, expectedRevision)
 		}
 	})
 }
