@@ -150,3 +150,14 @@ func TestUndoRecreatesDependentThatWasCollectedBeforeItsPrune(t *testing.T) {
 	}}
 	require.Equal(t, []string{"create secret/password", "create deployment/web"}, listDecisions(f.makePlan(registryKeys, undo)))
 }
+
+func TestPruneRefusesNodeWithPod(t *testing.T) {
+	f := startFixture(t)
+	request := kube.Request{Revision: f.putValue("unrelated", ""), Prune: true}
+	for _, name := range []string{"busy", "idle"} {
+		f.putObject("/registry/minions/"+name, &corev1.Node{ObjectMeta: metav1.ObjectMeta{Name: name}})
+	}
+	f.putObject("/registry/pods/shop/web", &corev1.Pod{ObjectMeta: kubetest.NewMetadata("web"), Spec: corev1.PodSpec{NodeName: "busy"}})
+	require.Equal(t, []string{"conflict node/busy", "delete node/idle"},
+		listDecisions(f.makePlan(client.SelectPrefix("/registry/minions/"), request)))
+}

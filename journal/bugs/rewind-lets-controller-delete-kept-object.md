@@ -17,9 +17,11 @@ An owner is evaluated before its dependents, and assumed that each of their step
 
 `refuseHarmfulWrites` is the last pass of each plan, and follows the API server's refusals in `kubectl rewind`. It checks every prune against the final actions, until nothing changes.
 An exclusion or a negative label term protects a controlled dependent too, and the prune's row names the others. `rewind-apiserver` applies the same test to what the user cannot list.
-Terminating content is a conflict.
+Terminating content is a conflict. So is the prune of a Node with Pods, which a search for other deletions without an owner reference found.
 
 ## What was not fixed
+
+An update can also cause deletions, as with a lower history limit or a Job's time to live. Only the StatefulSet's claim policy is checked.
 
 An encrypted Secret with an owner still cannot be recreated without the keys. Its row is now a conflict, which `--allow-unchecked` turns into a stated risk.
 Keeping the UIDs of all possible owners was rejected unbuilt: unless kube-controller-manager has restarted, which the store cannot show without leader election, it would collect every new dependent of these owners too.

@@ -16,7 +16,6 @@ import (
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
-	"github.com/voskar-cloud/revstore/internal/kube/kinds"
 	"github.com/voskar-cloud/revstore/internal/kube/plan"
 	"github.com/voskar-cloud/revstore/internal/kube/scan"
 )
@@ -281,7 +280,7 @@ func (p *Plan) refuseCollateralDeletions(ctx context.Context, steps []*plan.Step
 		checked := new(*step)
 		checked.Details = nil
 		p.dependents.checkDeletion(checked, p.request.AllowUnchecked)
-		if e.checkEndpointsDeletion(ctx, checked); checked.Action == kube.ActionConflict {
+		if e.checkImplicitDependents(ctx, checked); checked.Action == kube.ActionConflict {
 			step.Action, step.Details, step.IsFinal, isRefused = checked.Action, checked.Details, true, true
 			continue
 		}
@@ -307,25 +306,4 @@ func (p *Plan) RecheckPrunes(ctx context.Context, prunes []*plan.Step) error {
 		}
 	}
 	return nil
-}
-
-// checkEndpointsDeletion refuses to prune a Service whose Endpoints are older, or are neither pruned nor rebuilt. The
-// endpoints controller deletes them by name, without an owner reference.
-func (e *evaluation) checkEndpointsDeletion(ctx context.Context, step *plan.Step) {
-	if step.Ref.Path != kube.PathServices || step.Action != kube.ActionDelete {
-		return
-	}
-	ref := step.Ref.ReplacePath(kube.PathEndpoints)
-	live, planned := e.GetLive(ctx, ref.GetKey()), e.dependents.steps[ref.GetKey()]
-	if !live.IsKubernetes() {
-		return
-	}
-	isOlder := live.CreateRevision <= step.ReadRevision || planned != nil && planned.Source != nil
-	isManual := kinds.LacksSelector(step.Live) && e.FindLiveExclusion(ctx, ref, live) == ""
-	// SortSteps puts the prune of Endpoints before that of a Service, so planned has been evaluated.
-	if isOlder || isManual && (planned == nil || planned.Action != kube.ActionDelete) {
-		step.SetAction(kube.ActionConflict,
-			"the endpoints controller would delete %s with it; exclude the Service, or delete it with kubectl and then undelete %[1]s",
-			ref)
-	}
 }

@@ -94,7 +94,7 @@ func (e *evaluation) evaluateRemoval(ctx context.Context, step *plan.Step) {
 	}
 	if step.Live.Object != nil {
 		e.dependents.checkDeletion(step, e.request.AllowUnchecked)
-		e.checkEndpointsDeletion(ctx, step)
+		e.checkImplicitDependents(ctx, step)
 	}
 }
 

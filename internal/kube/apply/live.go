@@ -24,6 +24,8 @@ type evaluation struct {
 	customResources map[string][]*kube.Resource
 	// restoredJobs holds, by UID, the live versions of the Jobs that the evaluated steps keep.
 	restoredJobs map[types.UID]*kube.Entry
+	// podsByNode caches one Pod under the name of each Node that has some. It is nil until a Node is pruned.
+	podsByNode map[string]kube.Ref
 	// providers describes the live objects of one resource each, under the common prefix of their keys.
 	providers map[string]*providerSet
 }
