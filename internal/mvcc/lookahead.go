@@ -26,9 +26,10 @@ type Lookahead struct {
 	leases      map[kv.LeaseID]leaseForecast
 	// attachedKeys holds the keys that transactions may attach to each lease, while authentication is enabled.
 	attachedKeys map[kv.LeaseID][][]byte
-	// untrackedIndex is the last entry up to which keys may be attached that attachedKeys lacks.
-	untrackedIndex uint64
-	decoder        txnDecoder
+	// untrackedIndex is the last entry up to which transactions may attach keys that attachedKeys lacks, and restoreIndex
+	// the last with a restore.
+	untrackedIndex, restoreIndex uint64
+	decoder                      txnDecoder
 }
 
 // leaseForecast describes a lease after a command of the entry at index. With only an index, its state is unknown.
@@ -122,7 +123,7 @@ func (l *Lookahead) previewCommand(command []byte, expiryTime time.Duration) (re
 		}
 		_, err = applyMessage(a, payload, a.applyAccessChange)
 	case kindRestore, kindSingleRevisionRestore:
-		l.untrackedIndex = a.batch.Index
+		l.restoreIndex = a.batch.Index
 	case kindAlarm:
 		_, err = applyMessage(a, payload, a.applyExportFence)
 		return nil, err == nil && !a.isExported()
@@ -183,8 +184,9 @@ func (l *Lookahead) isCertainlyAllowed(permissions *auth.Permissions, id kv.Leas
 		return true
 	}
 	// In this order, a key that Apply attaches or removes meanwhile is not missed.
-	return l.untrackedIndex <= l.store.published.Load().origin.index &&
-		permissions.CanUseLease(int64(id), &l.store.leases) &&
+	view, leases := l.store.published.Load(), &l.store.leases
+	return l.untrackedIndex <= view.origin.index && permissions.CanUseLease(int64(id), leases) &&
+		(l.restoreIndex <= view.origin.index || leases.AreFormerKeysWithin(id, permissions.Writable, view.window.baseRevision)) &&
 		l.store.leaseDenialIndex.Load() < l.scratch.batch.Index &&
 		!slices.ContainsFunc(l.attachedKeys[id], func(key []byte) bool { return !permissions.CanWrite(key, nil, false) })
 }

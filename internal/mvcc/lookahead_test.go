@@ -78,7 +78,7 @@ func (f *fixture) drawLeaseCommand(random *rand.Rand) []byte {
 		}[random.IntN(4)]
 		command = mvcc.EncodeAccessChange(change)
 	case 8:
-		request := &historypb.RestoreRequest{Key: []byte(key), Source: &historypb.RestoreRequest_Revision{Revision: 3}}
+		request := &historypb.RestoreRequest{Key: []byte(key), Source: &historypb.RestoreRequest_Revision{Revision: 1 + random.Int64N(int64(f.GetRevision()))}}
 		_, command, _ = f.PlanRestore(request, mvcc.NewUnsharedBudget())
 	case 9, 10, 11:
 		command = f.BuildCommitNotice()
@@ -120,15 +120,37 @@ func TestLookaheadAgreesWithApply(t *testing.T) {
 	require.Greater(t, answerCount, 3000)
 }
 
-// This test is expected to fail: see journal/bugs/large-deletion-expires-sessions.md.
-func TestLookaheadAnswersUserDuringRestore(t *testing.T) {
-	f := newAccessFixture(t)
-	request := &historypb.RestoreRequest{Key: []byte("other"), Source: &historypb.RestoreRequest_Revision{Revision: 1}}
+// previewRenewalAfterRestore returns the result of the tenant's renewal behind a restore of all keys to revision.
+func (f *fixture) previewRenewalAfterRestore(revision int64) *mvcc.Result {
+	request := &historypb.RestoreRequest{Key: []byte("a"), RangeEnd: []byte("z"), Source: &historypb.RestoreRequest_Revision{Revision: revision}}
 	_, restore, err := f.PlanRestore(request, mvcc.NewUnsharedBudget())
-	require.NoError(t, err)
-	_, results := f.previewBatch(f.StartLookahead(), 0,
-		f.AddHeader(restore, rootCaller), f.encodeRenewal(ownLeaseID, rootCaller), f.encodeRenewal(ownLeaseID, tenantCaller))
-	require.EqualValues(t, 60, getRenewedTTL(results[1]))
-	require.Nil(t, results[2], "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: the renewals of users other than root wait for a restore, which could attach another user's key")
+	require.NoError(f.t, err)
+	_, results := f.previewBatch(f.StartLookahead(), 0, f.AddHeader(restore, rootCaller), f.encodeRenewal(ownLeaseID, tenantCaller))
+	return results[1]
+}
+
+func (f *fixture) writeAsRoot(operation *pb.RequestOp) {
+	f.execute(f.AddHeader(encodeOperations(f.t, operation), rootCaller))
+}
+
+func TestLookaheadAnswersUserUnlessRestoreCanAttachForeignKey(t *testing.T) {
+	f := newAccessFixture(t)
+	f.writeAsRoot(newDelete("a", "b"))
+	require.EqualValues(t, 60, getRenewedTTL(f.previewRenewalAfterRestore(3)))
+
+	f.writeAsRoot(newLeasedPut("foreign", "", ownLeaseID))
+	revision := int64(f.GetRevision())
+	f.writeAsRoot(newDelete("foreign", ""))
+	require.Nil(t, f.previewRenewalAfterRestore(revision))
+	require.NoError(t, f.Reset(f.engine, f.MarshalState()))
+	require.Nil(t, f.previewRenewalAfterRestore(revision))
+}
+
+// This test is expected to fail: see journal/bugs/large-deletion-expires-sessions.md.
+func TestRestartedMemberAnswersUserDuringRestore(t *testing.T) {
+	f := newAccessFixture(t)
+	f.writeAsRoot(newDelete("other", ""))
+	require.NoError(t, f.Reset(f.engine, f.MarshalState()))
+	require.Nil(t, f.previewRenewalAfterRestore(3), "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: for one window after a start, the renewals of users other than root wait for a restore")
 }

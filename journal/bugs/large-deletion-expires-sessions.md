@@ -8,7 +8,7 @@
 
 **Fix.** When a client's renewal has waited for 200 ms, a *lookahead* follows the committed entries that apply has not reached. It reads no storage, so it does not matter which command or read is slow. It tracks the clock, the users, and the grants, renewals, revocations and attached keys of each lease, and answers a renewal only if it can prove the result. Apply later executes the same renewal, so the log and its effects are unchanged, and no cluster version is needed. The probe now ends when the leader has confirmed its majority.
 
-In the reproduction the deletion took 10.2 s, and 0 of 6 locks expired.
+In the reproduction the deletion took 10.2 s, and 0 of 6 locks expired. During the revocation of a lease with 4 million keys, which took 12 to 13 s, the slowest `KeepAliveOnce` took 234 ms on members and a proxy, and 674 ms for users with passwords.
 
 **Rejected, by argument.**
 
@@ -23,7 +23,7 @@ In the reproduction the deletion took 10.2 s, and 0 of 6 locks expired.
 
 **Open.** An unproven renewal waits for apply, and so do the later ones of its stream or of its proxy's batch. That is a renewal
 
-- of a user other than root behind a restore or `auth enable`. The restore could attach a key that denies it, and only the stored history tells. `TestLookaheadAnswersUserDuringRestore` is expected to fail. Listing the leases in the restore's command would make a restore fail when a leased key changes before its apply;
+- of a user other than root behind `auth enable`, or behind a restore that might attach a key which denies it. A restore attaches only keys that the lease once had, so each lease keeps the bounds of those. That proves nothing if they span several of the user's ranges, or for one window after a start of the member if the lease is older. `TestRestartedMemberAnswersUserDuringRestore` is expected to fail. Listing the leases in the restore's command would make a restore fail when a leased key changes before its apply;
 - that is probably denied for a key of its lease, or that arrives after the lease's deadline;
 - during a migration, an export, or the jump after a loss.
 

@@ -29,6 +29,8 @@ type Lease struct {
 	// keys is not part of the encoded state: it is rebuilt from the engine.
 	keys                    keySet
 	queueIndex, recordIndex int
+	// detached covers the keys that have left the lease since ObservedRevision. It is nil if there are none.
+	detached *keyBounds
 }
 
 // Timer is the result of a grant or renewal.

@@ -140,6 +140,7 @@ func (t *Table) MoveKey(key []byte, fromID, toID kv.LeaseID) {
 	if from != nil {
 		t.memoryBytes -= from.measureMemory()
 		from.keys.removeKey(key)
+		from.recordDetachedKey(key)
 		t.memoryBytes += from.measureMemory()
 	}
 	if to != nil {
