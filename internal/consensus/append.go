@@ -177,7 +177,6 @@ func (n *Node) finishAppend(work appendWork) {
 	})
 	if work.incarnations != nil {
 		n.incarnations.durable = work.incarnations
-		n.activateIncarnation()
 	}
 	if work.rotate {
 		n.checkpoints.finishRotation(queue.durableLast.Index)

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -74,18 +73,19 @@ func (n *Node) loadIncarnations() error {
 		}
 	}
 	state.durable = state.GetEncoding()
-	n.update(n.activateIncarnation)
+	if !n.recovery.IsProbing() {
+		n.update(func() { n.activateIncarnation(n.id) })
+	}
 	return nil
 }
 
-// activateIncarnation runs before the first vote or acknowledgement. It waits until the number is durable, because the next
-// process would take any other active number for that of another directory.
-func (n *Node) activateIncarnation() {
-	state := &n.incarnations
-	if !n.recovery.IsProbing() && bytes.Equal(state.durable, state.GetEncoding()) && state.Activate() {
-		state.encodeField()
+// activateIncarnation records that member id is admitted to Raft, and reports whether that is new.
+func (n *Node) activateIncarnation(id uint64) (isChanged bool) {
+	if isChanged = n.incarnations.Activate(id); isChanged {
+		n.incarnations.encodeField()
 		n.queueIncarnations()
 	}
+	return isChanged
 }
 
 // isOtherDirectory reports whether the incarnation with activeNumber has run on another directory.

@@ -28,6 +28,9 @@ func (n *Node) handleProbe(from uint64, probe rejoin.Probe) {
 	if n.leaderID == raft.None {
 		n.raiseTerm(probe.FenceTerm)
 	}
+	if probe.FenceTerm != 0 {
+		n.activateIncarnation(from)
+	}
 	answer := n.buildReport()
 	answer.Nonce = probe.Nonce
 	if n.leadership != nil {
@@ -38,7 +41,12 @@ func (n *Node) handleProbe(from uint64, probe rejoin.Probe) {
 			}
 			return n.lastIndex + 1
 		})
-		if barrierIndex != 0 && n.commitIndex >= barrierIndex {
+		switch {
+		case barrierIndex == 0 || n.commitIndex < barrierIndex:
+		case n.activateIncarnation(from):
+			// A quorum runs, so the sender will be admitted. It must first store that, which a second barrier shows.
+			delete(n.leadership.barriers, from)
+		default:
 			answer.Barrier = &logentry.Position{Term: n.term, Index: barrierIndex}
 		}
 	}
@@ -74,7 +82,7 @@ func (n *Node) buildReport() rejoin.Report {
 func (n *Node) executeDecision(decision rejoin.Decision) {
 	n.raiseTerm(decision.MinTerm)
 	if decision.IsFloorSet {
-		n.activateIncarnation()
+		n.activateIncarnation(n.id)
 		n.election.HandleRejoin(n.now)
 		n.checkCaughtUp()
 	}
@@ -90,7 +98,7 @@ func (n *Node) checkCaughtUp() {
 func (n *Node) markTrusted() {
 	n.recovery.MarkTrusted()
 	n.incarnations.isOutdated = false
-	n.activateIncarnation()
+	n.activateIncarnation(n.id)
 	n.appends.pending.markComplete = true
 	n.appendSignal.notify()
 	n.publishStatus()

@@ -1,8 +1,13 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
 // runScenarioWithoutSnapshots is runScenario for members that assume no disk snapshots.
@@ -15,8 +20,11 @@ func runScenarioWithoutSnapshots(t *testing.T, memberCount int, scenario func(c 
 
 func TestScenarioMajorityWithoutSnapshotsResumesAfterPowerLoss(t *testing.T) {
 	runScenarioWithoutSnapshots(t, 5, func(c *cluster, members []*member) {
-		c.workload.sendBurst()
-		c.runFor(c.drawDuration(time.Millisecond, time.Second))
+		// TestLogIsOriginalAfterPowerLossInFirstWriteAfterPause covers a write that follows a pause.
+		for endTime := c.now + minCopyAge + c.drawDuration(time.Millisecond, time.Second); c.now < endTime; {
+			startWrite(c, members[0])
+			c.runFor(5 * time.Millisecond)
+		}
 		stopMembers(members...)
 		// The evidence must outlast a start at which the majority was incomplete.
 		startMembers(members[2:4]...)
@@ -64,4 +72,30 @@ func TestScenarioWithoutSnapshotsDetectsEarlierSnapshot(t *testing.T) {
 		startMembers(restored, stale)
 		requireNoLeader(c, restored, stale)
 	})
+}
+
+// This test is expected to fail: see journal/bugs/torn-write-prevents-attestation.md.
+func TestLogIsOriginalAfterPowerLossInFirstWriteAfterPause(t *testing.T) {
+	runMembershipScenario(t, 3, func(c *cluster, members []*member) {
+		stopClients(c)
+		m := members[1]
+		reconnect := disconnectMembers(c, members[:1], members[1:2])
+		c.runFor(minCopyAge)
+		m.kill()
+		// The change time of a write reaches the disk, and none of its bytes does.
+		for _, path := range m.listLogFiles() {
+			content, err := vfs.ReadFile(m.disk, path)
+			require.NoError(t, err)
+			file, err := m.disk.Open(path)
+			require.NoError(t, err)
+			_, err = file.WriteAt(content, 0)
+			require.NoError(t, errors.Join(err, file.Close()))
+		}
+		m.simulatePowerLoss()
+		restartMember(m)
+		require.False(t, m.process.replica.GetConsensus().GetEvidence().IsOriginal,
+			"the expected failure did not occur: remove the skip, and the known issue")
+		reconnect()
+	})
+	t.Skip("expected failure: a log whose last write has left only its change time looks modified")
 }

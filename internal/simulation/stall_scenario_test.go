@@ -159,7 +159,12 @@ func TestScenarioStalledLogReadDoesNotBlockFollower(t *testing.T) {
 	runScenario(t, 3, func(c *cluster, members []*member) {
 		leader, follower := members[0], members[1]
 		stopClients(c)
+		// No checkpoint covers the write, and the log records its commit.
+		follower.storageStalledUntil = c.now + 2*time.Second
 		requireWrite(c, follower)
+		c.runFor(time.Second)
+		follower.kill()
+		follower.storageStalledUntil = 0
 		readCount := stallLogReads(c, follower, 5*time.Second)
 		restartMember(follower)
 		requireCondition(c, "the follower reads its log", func() bool { return *readCount > 0 })

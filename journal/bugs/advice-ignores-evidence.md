@@ -13,7 +13,10 @@
 **Rejected.** Taking a changed token of the location file for a loss, as the review suggests. That is the third row again: the token also changes at a
 start without the mount. It also misses a return to another machine.
 
-**Cost.** One more sync of the incarnations at the end of an unverified start. Messages grow by 16 bytes only while a member probes. A runbook that
+My first version let the member itself announce its activation, which a peer that is cut off just then never learns. Marking it at the first barrier would
+let a leader without a quorum do so. Hence the second barrier.
+
+**Cost.** An unverified start takes one more probe, commit and sync of the incarnations. Messages grow by 16 bytes only while a member probes. A runbook that
 attests a copied directory needs the new flag. If the other run was one of cab6a331, every number counts as active, as before.
 
 **Tests.** `TestScenarioEmptyVotersAdviseRescueOfLearner`, `TestScenarioRebootedOriginalMachineCannotBeAttested`, `TestScenarioStartOnEmptyDirectoryKeepsLogIntact`,

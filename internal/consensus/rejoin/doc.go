@@ -47,7 +47,7 @@
 // protocol carries the highest known number of each member, and a receiver stores them before its next vote,
 // acknowledgement or counted report. The quorum of a barrier and the reporters of a fence thus have the new number, and
 // every quorum contains one of them. It drops the messages of the earlier incarnation and tells it, which then stops
-// and starts unverified. A number becomes active when its process leaves the probes. Only an active one of another directory
+// and starts unverified. The same members store that the number is active before they admit it, so there are two barriers. Only an active one of another directory
 // proves that this one lacks promises, so that its disk cannot be attested. A candidate that learns a number abandons its campaign, and a member that probes starts a new
 // round.
 //

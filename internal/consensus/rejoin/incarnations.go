@@ -17,8 +17,8 @@ type Incarnations struct {
 	encoded  []byte
 }
 
-// incarnation describes one member. activeNumber is at most number, and is that of the last incarnation that has taken part
-// in Raft. One that has only probed has promised nothing.
+// incarnation describes one member. activeNumber is at most number, and is that of the last incarnation that has been admitted
+// to Raft. One that has only probed has promised nothing.
 type incarnation struct{ number, activeNumber uint64 }
 
 // Comparison is the result of Incarnations.Merge.
@@ -54,12 +54,15 @@ func (i *Incarnations) RaiseOwnNumber(lowerBound, increment uint64) {
 	i.encodeNumbers()
 }
 
-// Activate records that this member's incarnation takes part in Raft, and reports whether the encoding has changed.
-func (i *Incarnations) Activate() (isChanged bool) {
-	own := i.numbers[i.memberID]
-	i.numbers[i.memberID] = incarnation{own.number, own.number}
+// Activate records that the last incarnation of member id takes part in Raft, and reports whether that is new.
+func (i *Incarnations) Activate(id uint64) (isChanged bool) {
+	known := i.numbers[id]
+	if known.activeNumber == known.number {
+		return false
+	}
+	i.numbers[id] = incarnation{known.number, known.number}
 	i.encodeNumbers()
-	return own.activeNumber != own.number
+	return true
 }
 
 // Merge adopts the higher numbers of other members from the message of member from, and forgets removed members.
@@ -75,7 +78,9 @@ func (i *Incarnations) Merge(from uint64, encoded []byte, isRemoved func(id uint
 			if received.number > known.number {
 				result.SupersedingNumber = received.number
 			}
-			if received.activeNumber > known.activeNumber {
+			if received.activeNumber == known.number {
+				i.numbers[id] = incarnation{known.number, known.number}
+			} else if received.activeNumber > known.activeNumber {
 				result.OtherActiveNumber = received.activeNumber
 			}
 		case !isRemoved(id):

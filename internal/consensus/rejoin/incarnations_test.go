@@ -32,7 +32,7 @@ func TestMergeReportsOnlyActiveIncarnationOfOtherDirectory(t *testing.T) {
 	peer.Merge(1, other.GetEncoding(), isNeverRemoved)
 	require.Zero(t, original.Merge(2, peer.GetEncoding(), isNeverRemoved).OtherActiveNumber)
 
-	require.True(t, other.Activate())
+	require.True(t, other.Activate(1))
 	require.Equal(t, Comparison{IsChanged: true}, peer.Merge(1, other.GetEncoding(), isNeverRemoved))
 	require.Len(t, peer.GetEncoding(), 2*incarnationBytes)
 	original.RaiseOwnNumber(200, 5)
