@@ -25,8 +25,6 @@ type incarnationState struct {
 	field, durable []byte
 	// changeTerm is the term in which the numbers last changed.
 	changeTerm uint64
-	// priorNumber is the highest that this member can have had on this directory before this start.
-	priorNumber uint64
 	// isOutdated reports that this member has since taken part in Raft on another directory, until it is trusted again.
 	isOutdated bool
 }
@@ -50,10 +48,6 @@ func getIncarnations(raftMessage *raftpb.Message) []byte {
 func (n *Node) loadIncarnations() error {
 	state := &n.incarnations
 	state.Incarnations = rejoin.NewIncarnations(n.id, n.config.Log.GetIncarnations())
-	state.priorNumber = state.GetOwnNumber()
-	if len(n.config.Log.GetIncarnations()) == 0 {
-		state.priorNumber = n.config.Log.GetPriorWriteUnixNanos()
-	}
 	defer state.encodeField()
 	if n.recovery.IsProbing() || len(n.config.Log.GetIncarnations()) == 0 {
 		// Without stored numbers, c534272 has written the log. It may have recovered it after a return from this
@@ -64,7 +58,7 @@ func (n *Node) loadIncarnations() error {
 			lowerBound = uint64(max(0, n.config.Clock.ReadWall().UnixNano()))
 		}
 		n.raiseIncarnation(lowerBound)
-		err := n.config.Log.StoreIncarnations(state.GetEncoding())
+		err := n.config.Log.StoreIncarnations(state.GetStoredEncoding())
 		if vfs.IsDiskFull(err) {
 			n.update(n.queueIncarnations)
 			return nil
@@ -72,7 +66,7 @@ func (n *Node) loadIncarnations() error {
 			return err
 		}
 	}
-	state.durable = state.GetEncoding()
+	state.durable = state.GetStoredEncoding()
 	if !n.recovery.IsProbing() {
 		n.update(func() { n.activateIncarnation(n.id) })
 	}
@@ -88,22 +82,13 @@ func (n *Node) activateIncarnation(id uint64) (isChanged bool) {
 	return isChanged
 }
 
-// isOtherDirectory reports whether the incarnation with activeNumber has run on another directory.
-func (n *Node) isOtherDirectory(activeNumber uint64) bool {
-	state := &n.incarnations
-	if len(n.config.Log.GetIncarnations()) == 0 {
-		return activeNumber > state.priorNumber
-	}
-	return activeNumber != 0 && activeNumber != state.priorNumber
-}
-
 func (n *Node) raiseIncarnation(lowerBound uint64) {
 	n.incarnations.RaiseOwnNumber(lowerBound, 1+n.proposerID%maxIncarnationIncrement)
 }
 
 // queueIncarnations makes every later vote and acknowledgement wait until the current numbers are durable.
 func (n *Node) queueIncarnations() {
-	n.appends.pending.incarnations = n.incarnations.GetEncoding()
+	n.appends.pending.incarnations = n.incarnations.GetStoredEncoding()
 	n.queueAppend(nil, nil, true)
 }
 
@@ -111,7 +96,9 @@ func (n *Node) queueIncarnations() {
 func (n *Node) mergeIncarnations(from uint64, encoded []byte) (isAdmitted bool) {
 	state := &n.incarnations
 	result := state.Merge(from, encoded, n.applied.Membership.IsRemoved)
-	isOutdated := n.isOtherDirectory(result.OtherActiveNumber)
+	// A log without stored numbers has outlasted every run before its last write.
+	isOutdated := result.OtherActiveNumber != 0 &&
+		(len(n.config.Log.GetIncarnations()) > 0 || result.OtherActiveNumber > n.config.Log.GetPriorWriteUnixNanos())
 	switch {
 	case result.SupersedingNumber == 0:
 	case n.recovery.IsProbing():

@@ -75,7 +75,7 @@ func (n *Node) buildReport() rejoin.Report {
 		PriorVoterCount:   n.config.Log.GetPriorVoterCount(),
 		EndUptime:         n.getOriginalEndUptime(),
 
-		HasUnsyncedIncarnations: !bytes.Equal(n.incarnations.durable, n.incarnations.GetEncoding()),
+		HasUnsyncedIncarnations: !bytes.Equal(n.incarnations.durable, n.incarnations.GetStoredEncoding()),
 	}
 }
 

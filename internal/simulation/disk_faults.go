@@ -91,19 +91,24 @@ func (m *member) listLogFiles() []string {
 	return slices.DeleteFunc(m.disk.ListFiles(), func(path string) bool { return !strings.HasPrefix(path, logDirectory+"/0") })
 }
 
-// damageLog calls damage for the log's files, if there are any, with no other fault pending on the disk.
+// damageLog calls damage for the log's files, if there are any.
 func (c *cluster) damageLog(m *member, name string, damage func(paths []string) error) {
 	if !c.isFounded() || len(m.listLogFiles()) == 0 {
 		return
 	}
-	c.loseData(m, c.countStableVoters(), name, func() {
-		m.failingOperation = ""
-		m.disk.CancelCrash()
-		m.disk.SetFreeBytes(-1)
-		if err := damage(m.listLogFiles()); err != nil {
-			panic(err)
-		}
-	})
+	c.loseData(m, c.countStableVoters(), name, func() { m.editDisk(func() error { return damage(m.listLogFiles()) }) })
+}
+
+// editDisk calls edit for a stopped member, with no fault pending on its disk. A full disk stays full.
+func (m *member) editDisk(edit func() error) {
+	m.failingOperation = ""
+	m.disk.CancelCrash()
+	freeBytes, err := m.disk.GetFreeBytes("/")
+	m.disk.SetFreeBytes(-1)
+	if err := errors.Join(err, edit()); err != nil {
+		panic(err)
+	}
+	m.disk.SetFreeBytes(freeBytes)
 }
 
 func (c *cluster) eraseLog(m *member) {
@@ -128,6 +133,8 @@ func (c *cluster) eraseLogTail(m *member) {
 			// The two tags are specified in docs/formats/wal.md.
 			if bytes.HasPrefix(content, []byte("RVWG")) {
 				// Within wal.ChangeTimeTolerance of the last remaining group, this is a torn write to every observer.
+				// So it is under a clock that was stepped back, and the operator then cannot state that the disk is intact.
+				m.isRestored = m.isRestored || slices.Contains(c.faults.wrongClockIDs, m.id)
 				m.clockOffset += minCopyAge
 				defer func() { m.clockOffset -= minCopyAge }()
 				clear(content[c.random.IntN(max(1, bytes.Index(content, []byte("STOP")))):])

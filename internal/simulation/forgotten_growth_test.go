@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
 )
 
 // runMembershipScenario runs scenario without clients, on a cluster that keeps its log.
@@ -158,4 +160,29 @@ func TestScenarioLostLogsCannotHideGrowth(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Every voter takes part in each addition, so a rule that requires that would not let these five members resume.
+func TestScenarioRemovedVotersAndEmptyDiskCannotHideGrowth(t *testing.T) {
+	runMembershipScenario(t, 5, func(c *cluster, members []*member) {
+		leader, restored, erased, removed := members[0], members[:2], members[2], members[3:]
+		restore, systemImage := copyDisks(c, restored...), memfs.New(0).CopyImage()
+		stopMembers(removed...)
+		for _, m := range removed {
+			c.runFor(time.Second)
+			c.removeMember(leader, m)
+			requireCondition(c, "the removal is complete", func() bool { return !c.isMember(m) && len(c.membership.PreviousVoterIDs) == 0 })
+		}
+		added := requireLearners(c, leader, 4)
+		requirePromotions(c, leader, added)
+		requireWrite(c, leader)
+		stopMembers(c.members...)
+		restore()
+		c.eraseDisk(erased)
+		for _, m := range members[:3] {
+			m.systemDisk.RestoreImage(systemImage)
+		}
+		startMembers(members...)
+		requireNoElection(c)
+	})
 }

@@ -108,8 +108,11 @@ func (c *cluster) checkRescueAdvice() {
 	if 2*len(intactVoters) > len(voterIDs) {
 		return
 	}
+	runningVoters := slices.DeleteFunc(c.listSurvivors(), func(m *member) bool { return m.startedProcess == nil || !c.membership.IsVoter(m.raftID) })
+	hasRepairSource := 2*len(runningVoters) > len(voterIDs) &&
+		slices.ContainsFunc(runningVoters, func(m *member) bool { return m.process != nil && m.process.lastStatus.AppliedIndex > 0 })
 	isAdvising := func(m *member) bool {
-		isAwaitingRepair := m.startedProcess != nil && m.startedProcess.isAwaitingRepair
+		isAwaitingRepair := !hasRepairSource && m.startedProcess != nil && m.startedProcess.isAwaitingRepair
 		return c.membership.IsVoter(m.raftID) && (isAwaitingRepair || m.hasAdvice(rescueAdvice))
 	}
 	if index := slices.IndexFunc(c.members, isAdvising); index >= 0 && c.violation == nil && c.mayNeedOperator() {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,6 +34,13 @@ var readLogUnderMutex = edit{"consensus/storage.go", "case err != nil, isForAppe
 // ignoreIncarnations makes every member act like one of c534272, beside which some rules are the only protection.
 var ignoreIncarnations = edit{
 	"consensus/node.go", "n.mergeIncarnations(from, received.incarnations)", "n.mergeIncarnations(from, nil)",
+}
+
+// countEmptyDisksAsLosses takes the voters that the reporters know for all voters.
+var countEmptyDisksAsLosses = []edit{
+	{"consensus/rejoin/coverage.go", "var trusted, unverified uint", "var trusted, unverified uint; emptyCount := 0"},
+	{"consensus/rejoin/coverage.go", "== UnknownVoterCount:", "== UnknownVoterCount: emptyCount += 1 - min(1, len(reported.Rules))"},
+	{"consensus/rejoin/coverage.go", "<= maxLossCount", "<= max(0, maxLossCount-emptyCount)"},
 }
 
 // randomlyCaughtBugs must be caught by the random faults.
@@ -97,11 +105,7 @@ var randomlyCaughtBugs = []plantedBug{
 	{"attesting a disk without its log tail", []edit{
 		{"wal/open.go", " || !active.hasEndMarker", ""},
 	}, "revision [0-9]+ changed"},
-	{"letting an empty disk vouch for an old copy", []edit{
-		{"consensus/rejoin/coverage.go", "var trusted, unverified uint", "var trusted, unverified uint; emptyCount := 0"},
-		{"consensus/rejoin/coverage.go", "== UnknownVoterCount:", "== UnknownVoterCount: emptyCount += 1 - min(1, len(reported.Rules))"},
-		{"consensus/rejoin/coverage.go", "<= maxLossCount", "<= max(0, maxLossCount-emptyCount)"},
-	}, "revision [0-9]+ changed"},
+	{"letting an empty disk vouch for an old copy", countEmptyDisksAsLosses, "revision [0-9]+ changed"},
 	{"electing a copy of a single voter", []edit{
 		{"consensus/outdated.go", "len(n.forgottenMembers) > 0", "len(n.forgottenMembers) > 0 && voterCount > 1"},
 	}, "revision [0-9]+ changed|lead term"},
@@ -142,6 +146,7 @@ var scriptedBugs = []plantedBug{
 	{"RebootedOriginalMachineCannotBeAttested", []edit{
 		{"consensus/incarnation.go", "isOutdated && n.recovery.IsProbing()", "false"},
 	}, "accepts the attestation"},
+	{"RemovedVotersAndEmptyDiskCannotHideGrowth", countEmptyDisksAsLosses, "was elected and lacks"},
 	{"GivenUpRemovalStopsNoSurvivor", []edit{{"consensus/epoch.go", "content.RemainingVoterIDs != nil || ", ""}}, "stopped as removed"},
 	{"WithoutSnapshotsDetectsRestoredFiles", []edit{
 		{"wal/origin.go", "> ChangeTimeTolerance", "> time.Hour"},
@@ -357,11 +362,29 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			requireCaught(t, bug, "TestSeeds", fmt.Sprint("-seed=", lossSeedInterval-1), fmt.Sprint("-seed-step=", lossSeedInterval), "-seeds=150")
 		})
 	}
+	t.Run("scenario control", requireIgnoredIncarnationsPass)
 	for _, bug := range scriptedBugs {
 		t.Run("scenario "+bug.name, func(t *testing.T) {
 			t.Parallel() // A scenario uses one processor.
 			requireCaught(t, bug, "TestScenario"+bug.name)
 		})
+	}
+}
+
+// requireIgnoredIncarnationsPass is the control of the bugs that need that edit beside their own.
+func requireIgnoredIncarnationsPass(t *testing.T) {
+	t.Parallel()
+	var names []string
+	for _, bug := range scriptedBugs {
+		if len(bug.edits) > 1 && slices.Contains(bug.edits, ignoreIncarnations) {
+			names = append(names, "TestScenario"+bug.name)
+		}
+	}
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, []edit{ignoreIncarnations}),
+		"-v", "-run", strings.Join(names, "|"), ".").CombinedOutput()
+	require.NoError(t, err, "%.4000s", output)
+	for _, name := range names {
+		require.Contains(t, string(output), "--- PASS: "+name)
 	}
 }
 

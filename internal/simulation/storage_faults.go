@@ -51,12 +51,8 @@ func (c *cluster) unmountStorage(m *member, mayFetch bool) (mountStorage func())
 
 // moveDirectory durably replaces the directory at newPath of a stopped member.
 func (m *member) moveDirectory(oldPath, newPath string) {
-	m.failingOperation = ""
-	m.disk.CancelCrash()
-	m.disk.SetFreeBytes(-1)
-	err := errors.Join(m.disk.Remove(newPath), m.disk.MakeDirectory(path.Dir(newPath)), m.disk.Rename(oldPath, newPath),
-		m.disk.SyncDirectory(path.Dir(oldPath)), m.disk.SyncDirectory(path.Dir(newPath)))
-	if err != nil {
-		panic(err)
-	}
+	m.editDisk(func() error {
+		return errors.Join(m.disk.Remove(newPath), m.disk.MakeDirectory(path.Dir(newPath)), m.disk.Rename(oldPath, newPath),
+			m.disk.SyncDirectory(path.Dir(oldPath)), m.disk.SyncDirectory(path.Dir(newPath)))
+	})
 }

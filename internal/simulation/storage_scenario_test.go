@@ -178,3 +178,32 @@ func tearLastGroup(t *testing.T, m *member) {
 		}
 	}
 }
+
+// The empty member takes its first member list from the one that has missed the replacement.
+func TestScenarioEmptyMemberNamesNoReplacedVoter(t *testing.T) {
+	runMembershipScenario(t, 5, func(c *cluster, members []*member) {
+		leader, erased, outdated, replaced := members[0], members[1], members[2], members[4]
+		stopMembers(outdated)
+		requireRemoval(c, leader, replaced)
+		requirePromotions(c, leader, requireLearners(c, leader, 1))
+		stopMembers(c.listCurrentMembers()...)
+		c.eraseDisk(erased)
+		startMembers(outdated, erased)
+		requireCondition(c, "the empty member has its id", func() bool { return erased.process != nil })
+		startMembers(c.listCurrentMembers()...)
+		requireAdvice(c, erased, "(unreachable: none)")
+		c.runFor(10 * time.Second) // While all voters answer, the advice waits that long.
+		requireAdvice(c, erased, "first follow the advice of")
+	})
+}
+
+// This test is expected to fail: see journal/bugs/torn-write-prevents-attestation.md.
+func TestFiveVotersServeAfterPowerLossWithOneEmptyDisk(t *testing.T) {
+	runMembershipScenario(t, 5, func(c *cluster, members []*member) {
+		stopMembers(members...)
+		c.eraseDisk(members[4])
+		startMembers(members...)
+		requireNoElection(c)
+	})
+	t.Skip("expected failure: four unverified voters and an empty one wait for an attestation")
+}

@@ -14,7 +14,8 @@
 start without the mount. It also misses a return to another machine.
 
 My first version let the member itself announce its activation, which a peer that is cut off just then never learns. Marking it at the first barrier would
-let a leader without a quorum do so. Hence the second barrier.
+let a leader without a quorum do so. Hence the second barrier. A member that restarted twice then took its own earlier number for that of
+another directory, in about 1 of 200 seeds, so it stores those numbers.
 
 **Cost.** An unverified start takes one more probe, commit and sync of the incarnations. Messages grow by 16 bytes only while a member probes. A runbook that
 attests a copied directory needs the new flag. If the other run was one of cab6a331, every number counts as active, as before.

@@ -7,14 +7,22 @@ import (
 	"slices"
 )
 
-// incarnationBytes is the size of a member id and its number.
-const incarnationBytes = 8 + 8
+const (
+	// incarnationBytes is the size of a member id and its number.
+	incarnationBytes = 8 + 8
+	// earlierNumberID is no member's id. It precedes each of Incarnations.earlierNumbers in the stored encoding.
+	earlierNumberID       = 0
+	maxEarlierNumberCount = 64
+)
 
 // Incarnations holds the highest known incarnation number of each member. It is not safe for concurrent use.
 type Incarnations struct {
 	memberID uint64
 	numbers  map[uint64]incarnation
-	encoded  []byte
+	// earlierNumbers are those that this member has had on this directory since its last active one. Peers can have activated
+	// any of them without its knowledge.
+	earlierNumbers []uint64
+	encoded        []byte
 }
 
 // incarnation describes one member. activeNumber is at most number, and is that of the last incarnation that has been admitted
@@ -29,14 +37,17 @@ type Comparison struct {
 	IsSenderSuperseded bool
 	// SupersedingNumber, if not zero, is a number of this member that is above its own.
 	SupersedingNumber uint64
-	// OtherActiveNumber, if not zero, is an active number of this member that is above the last one that it knows.
+	// OtherActiveNumber, if not zero, is an active number of this member that is above the last one that it knows, and that it
+	// has never had on this directory.
 	OtherActiveNumber uint64
 }
 
-// NewIncarnations continues from stored, which is an earlier result of GetEncoding, or empty.
+// NewIncarnations continues from stored, which is an earlier result of GetStoredEncoding, or empty.
 func NewIncarnations(memberID uint64, stored []byte) *Incarnations {
 	i := &Incarnations{memberID: memberID, numbers: map[uint64]incarnation{memberID: {}}}
-	maps.Copy(i.numbers, decodeIncarnations(stored))
+	var numbers map[uint64]incarnation
+	numbers, i.earlierNumbers = decodeIncarnations(stored)
+	maps.Copy(i.numbers, numbers)
 	i.encodeNumbers()
 	return i
 }
@@ -44,12 +55,23 @@ func NewIncarnations(memberID uint64, stored []byte) *Incarnations {
 // GetEncoding returns the numbers, always including this member's. The bytes never change.
 func (i *Incarnations) GetEncoding() []byte { return i.encoded }
 
-// GetOwnNumber returns the number of this member's incarnation.
-func (i *Incarnations) GetOwnNumber() uint64 { return i.numbers[i.memberID].number }
+// GetStoredEncoding returns the result of GetEncoding, followed by what only this directory needs.
+func (i *Incarnations) GetStoredEncoding() []byte {
+	encoded := slices.Clip(i.encoded)
+	for _, number := range i.earlierNumbers {
+		encoded = appendIncarnation(encoded, earlierNumberID, number)
+	}
+	return encoded
+}
 
 // RaiseOwnNumber starts a new, inactive incarnation, whose number exceeds the last one and lowerBound by increment.
 func (i *Incarnations) RaiseOwnNumber(lowerBound, increment uint64) {
 	own := i.numbers[i.memberID]
+	if own.activeNumber == own.number {
+		i.earlierNumbers = nil
+	} else if len(i.earlierNumbers) < maxEarlierNumberCount {
+		i.earlierNumbers = append(i.earlierNumbers, own.number)
+	}
 	i.numbers[i.memberID] = incarnation{max(own.number, lowerBound) + increment, own.activeNumber}
 	i.encodeNumbers()
 }
@@ -70,7 +92,8 @@ func (i *Incarnations) Merge(from uint64, encoded []byte, isRemoved func(id uint
 	if len(encoded) == 0 || bytes.Equal(encoded, i.encoded) {
 		return result
 	}
-	for id, received := range decodeIncarnations(encoded) {
+	numbers, _ := decodeIncarnations(encoded)
+	for id, received := range numbers {
 		known, isKnown := i.numbers[id]
 		result.IsSenderSuperseded = result.IsSenderSuperseded || id == from && received.number < known.number
 		switch {
@@ -80,7 +103,7 @@ func (i *Incarnations) Merge(from uint64, encoded []byte, isRemoved func(id uint
 			}
 			if received.activeNumber == known.number {
 				i.numbers[id] = incarnation{known.number, known.number}
-			} else if received.activeNumber > known.activeNumber {
+			} else if received.activeNumber > known.activeNumber && !slices.Contains(i.earlierNumbers, received.activeNumber) {
 				result.OtherActiveNumber = received.activeNumber
 			}
 		case !isRemoved(id):
@@ -99,25 +122,28 @@ func (i *Incarnations) Merge(from uint64, encoded []byte, isRemoved func(id uint
 // Earlier releases take that for a further member.
 func (i *Incarnations) encodeNumbers() {
 	i.encoded = make([]byte, 0, len(i.numbers)*incarnationBytes)
-	appendNumber := func(id, number uint64) {
-		i.encoded = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(i.encoded, id), number)
-	}
 	for _, id := range slices.Sorted(maps.Keys(i.numbers)) {
 		known := i.numbers[id]
-		appendNumber(id, known.number)
+		i.encoded = appendIncarnation(i.encoded, id, known.number)
 		if known.activeNumber < known.number {
-			appendNumber(^id, known.activeNumber)
+			i.encoded = appendIncarnation(i.encoded, ^id, known.activeNumber)
 		}
 	}
 }
 
-func decodeIncarnations(encoded []byte) map[uint64]incarnation {
-	decoded := map[uint64]incarnation{}
+func appendIncarnation(encoded []byte, id, number uint64) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(encoded, id), number)
+}
+
+func decodeIncarnations(encoded []byte) (decoded map[uint64]incarnation, earlierNumbers []uint64) {
+	decoded = map[uint64]incarnation{}
 	for rest := encoded; len(rest) >= incarnationBytes; rest = rest[incarnationBytes:] {
 		id, number := binary.LittleEndian.Uint64(rest), binary.LittleEndian.Uint64(rest[8:])
 		// An earlier release sorts the two pairs of a member by id. The lower number is the active one.
 		other, isPaired := decoded[^id]
 		switch {
+		case id == earlierNumberID:
+			earlierNumbers = append(earlierNumbers, number)
 		case !isPaired:
 			decoded[id] = incarnation{number, number}
 		case number <= other.number:
@@ -127,5 +153,5 @@ func decodeIncarnations(encoded []byte) map[uint64]incarnation {
 			decoded[id] = incarnation{number, other.number}
 		}
 	}
-	return decoded
+	return decoded, earlierNumbers
 }

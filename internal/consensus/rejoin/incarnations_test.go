@@ -40,6 +40,18 @@ func TestMergeReportsOnlyActiveIncarnationOfOtherDirectory(t *testing.T) {
 	require.Equal(t, Comparison{OtherActiveNumber: 105}, original.Merge(2, peer.GetEncoding(), isNeverRemoved))
 }
 
+func TestOwnEarlierNumberIsNoOtherDirectory(t *testing.T) {
+	own, peer := NewIncarnations(1, nil), NewIncarnations(2, nil)
+	own.RaiseOwnNumber(100, 5)
+	peer.Merge(1, own.GetEncoding(), isNeverRemoved)
+	peer.Activate(1)
+	for range 3 {
+		own = NewIncarnations(1, own.GetStoredEncoding())
+		own.RaiseOwnNumber(100, 5)
+	}
+	require.Zero(t, own.Merge(2, peer.GetEncoding(), isNeverRemoved).OtherActiveNumber)
+}
+
 func FuzzMergeIsIdempotent(fuzz *testing.F) {
 	fuzz.Add(slices.Concat(NewIncarnations(2, nil).GetEncoding(), []byte{1}))
 	fuzz.Fuzz(func(t *testing.T, encoded []byte) {
