@@ -86,9 +86,12 @@ func TestRestoredClusterReachesSkippedWrites(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
 	killArchiver := f.startArchiver()
-	f.putValues("/app/config", "good")
+	const podKey = "/registry/pods/shop/web"
+	f.putValues("/app/config", "good", podKey, `{"apiVersion": "v1", "kind": "Pod", "metadata": {"name": "web", "namespace": "shop", "uid": "1",
+		"ownerReferences": [{"apiVersion": "apps/v1", "kind": "ReplicaSet", "name": "web", "uid": "2", "controller": true}]}}`)
 	restored := f.putAndWait("first").Newest
 	f.deleteKey("/app/config")
+	f.deleteKey(podKey)
 	f.putValues("/app/order", "paid")
 	orderTime := formatNow()
 	f.putAndWait("second")
@@ -97,8 +100,9 @@ func TestRestoredClusterReachesSkippedWrites(t *testing.T) {
 
 	restore := f.withArchive("restore", "--at", orderTime, "--yes")
 	f.requireRevctlError("has kept it since its restore", append(restore, "/app/", "--prefix")...)
-	_, stderr := f.runRevctl(0, append(restore, "/app/order")...)
+	_, stderr := f.runRevctl(0, append(restore, "/app/", "--prefix", "--exclude", "/app/config")...)
 	require.Contains(t, stderr, "which the cluster lacks")
+	f.runRevctl(0, append(restore, "/registry/pods/", "--prefix")...)
 	require.Equal(t, []string{"good", "paid"}, f.listValues("/app/"))
 }
 

@@ -124,11 +124,16 @@ func (s *scanner) checkRevivedKeys(ctx context.Context) {
 			return nil
 		}
 		source, isRead := s.results[Position{string(version.Key), revision}]
-		if isRead && (source == nil || source.CreateRevision != version.CreateRevision) {
-			return fmt.Errorf("%q was deleted by revision %d, but the cluster has kept it since its restore or recovery; "+
-				`--exclude it, and read its state with "revctl get"`, version.Key, revision)
+		if !isRead || source != nil && source.CreateRevision == version.CreateRevision {
+			return nil
 		}
-		return nil
+		// No plan writes these.
+		ref := kube.ParseKey(s.store.Prefix, string(version.Key))
+		if kube.ExcludedResources[ref.Path] != "" || isControlledPod(ref, s.store.NewEntry(ctx, version)) {
+			return nil
+		}
+		return fmt.Errorf("%q was deleted by revision %d, but the cluster has kept it since its restore or recovery; "+
+			`--exclude it, and read its state with "revctl get"`, version.Key, revision)
 	}
 	for position, version := range s.results {
 		if version != nil && position.Revision > s.store.backupRevision {
