@@ -189,3 +189,10 @@ It requires six again, each after its own request, which heartbeats cannot. It p
 
 `TestLaterAllocationsHaveHugePageAdviceWithoutResidentMemory` was skipped by the product's own predicate. It now reads the process's limits itself. Failing in CI
 instead was considered, but a machine with a real limit would then fail although the product is right.
+
+## Two tests that failed on a saturated host
+
+`TestRollingReturnUnderLoad` failed in 1 of 30 runs: a watcher ended as compacted, with a window of 5 s. Its member is restarted three times within 3 s, and gRPC's backoffs of 1, 1.6 and
+2.6 s each met it down, so the client stayed away for longer than the window. The product's answer was right. Each restart now also requires that the member's watcher resumes.
+
+`TestKubeadmInitAndJoin` required a status without errors, but asked as revctl does, which also lists a member's slowness. It now asks as kubeadm does.

@@ -24,7 +24,7 @@ func TestMemberCommands(t *testing.T) {
 	term.requireFailure("no member at --endpoints waits for a statement", "member attest --members-lost --yes")
 	term.requireSuccess("member move-leader NODE2")
 	require.Regexp(t, `node2 .* leader `, term.requireSuccess("status"))
-	require.Contains(t, term.requireSuccess("status"), "The cluster version is 5.")
+	require.Contains(t, term.requireSuccess("status"), "The cluster version is 6.")
 
 	added, err := term.cluster.PrepareMember()
 	require.NoError(t, err)

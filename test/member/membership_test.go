@@ -68,7 +68,7 @@ func TestKubeadmInitAndJoin(t *testing.T) {
 	stopWriters()
 	cluster.RequireAcknowledgedWrites()
 	for _, member := range cluster.GetMembers() {
-		status, err := member.GetStatus(cluster.Context)
+		status, err := cluster.NewClient(member).Status(cluster.Context, member.ClientURL) // As kubeadm calls it.
 		require.NoError(t, err)
 		require.Empty(t, status.Errors)
 	}

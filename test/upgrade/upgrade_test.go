@@ -3,6 +3,7 @@ package upgrade
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 
@@ -16,6 +17,9 @@ import (
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
+
+// watchedMemberCount is that of the members with which a fixture starts.
+const watchedMemberCount = 4
 
 // fixture is a cluster of three voters, a learner and a proxy of each build, under load.
 type fixture struct {
@@ -53,6 +57,7 @@ func startFixture(t *testing.T, released build) *fixture {
 		f.waitUntilServing(member)
 		startWatcher(f.newClient(member).Client)
 	}
+	f.afterRestart = f.waitForWatcher
 	writerClients := []*clientv3.Client{f.load.client, f.load.client}
 	for _, selected := range []build{released, getCurrentBuild(t)} {
 		proxy, err := f.PrepareProxy(localcluster.ProxyConfig{})
@@ -82,6 +87,14 @@ func startFixture(t *testing.T, released build) *fixture {
 		f.keptAliveKeys = append(f.keptAliveKeys, key)
 	}
 	return f
+}
+
+// waitForWatcher keeps consecutive restarts of member from adding up its client's backoffs to more than the window.
+func (f *fixture) waitForWatcher(member *localcluster.Member) {
+	if index := slices.Index(f.GetMembers(), member); index < watchedMemberCount {
+		revision := f.models[index].revision.Load()
+		f.waitUntil("the watcher of "+member.Name+" resumes", func() bool { return f.models[index].revision.Load() > revision })
+	}
 }
 
 // runExpiry returns once history and leases have expired under leader.
