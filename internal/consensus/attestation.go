@@ -117,7 +117,7 @@ func (n *Node) describeWait() Wait {
 	switch {
 	case n.findDetachedEntry().Index > 0 && n.recovery.IsCollectingReports():
 		wait.Reason = missingStorageReason + tooFewReports
-	case n.recovery.IsProbing() && n.incarnations.isOutdated && n.applied.Index > 0:
+	case n.recovery.IsProbing() && n.incarnations.isOutdated && n.config.Log.GetPriorVoterCount() != rejoin.UnknownVoterCount:
 		wait.Reason = "this member has run on another data directory since it last used this one" + tooFewReports
 	case n.recovery.IsProbing() && n.applied.Index == 0:
 		wait.Reason = "this member has no data" + tooFewReports

@@ -45,7 +45,11 @@ func (v clusterView) clearOtherEpochs(ownID uint64) {
 			report.HashSamples = nil
 		}
 		if report.AppliedEpoch < epoch && id != ownID {
-			report.AppliedIndex, report.Revision, report.PutLimitBytes = 0, 0, 0
+			report.AppliedIndex, report.Revision = 0, 0
+			// A build before version 6 reports no epoch, and can be the majority whose space the limit needs.
+			if report.MaxClusterVersion >= clusterversion.V6 {
+				report.PutLimitBytes = 0
+			}
 		}
 		v.reports[id] = report
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
+	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -64,5 +66,24 @@ func TestPolicyChangesOnlyForMajorityOfRunningVoters(t *testing.T) {
 	} {
 		view := clusterView{voterIDs: []uint64{1, 2, 3}, reports: map[uint64]memberReport{1: test.first, 2: test.second}}
 		assert.Equal(t, test.expected, view.getMajorityPolicy(current), name)
+	}
+}
+
+func TestReportOfEarlierEpochKeepsOnlyPutLimitOfEarlierRelease(t *testing.T) {
+	newReport := func(maxVersion clusterversion.Version) memberReport {
+		return memberReport{
+			AppliedIndex: 900, HashSamples: []hashSample{{Index: 5}},
+			spaceReport: spaceReport{PutLimitBytes: 100}, versionReport: versionReport{MaxClusterVersion: maxVersion},
+		}
+	}
+	view := clusterView{
+		Status:  &consensus.Status{Term: 1 << 32, AppliedEpoch: 1},
+		reports: map[uint64]memberReport{2: newReport(clusterversion.V5), 3: newReport(clusterversion.V6)},
+	}
+	view.clearOtherEpochs(1)
+	for id, expectedLimitBytes := range map[uint64]int64{2: 100, 3: 0} {
+		require.Zero(t, view.reports[id].AppliedIndex)
+		require.Empty(t, view.reports[id].HashSamples)
+		require.Equal(t, expectedLimitBytes, view.reports[id].PutLimitBytes)
 	}
 }

@@ -155,7 +155,7 @@ var scriptedBugs = []plantedBug{
 		{"consensus/rejoin/simultaneous.go", "= 2 * time.Second", "= time.Hour"},
 	}, "was elected and lacks"},
 	{"DamagedLogCannotBeAttested", []edit{
-		{"replica/lost_log.go", "state == nil {", "state == nil || r.hasLostLog.Load() {"},
+		{"replica/lost_log.go", "state == nil {", "state == nil || r.hasLostLog.Load() {"}, ignoreIncarnations,
 	}, "accepts the attestation"},
 	{"RestartInsideLogStallLeadsNoTermTwice", []edit{sendVoteRequestsAtOnce}, "two processes of member"},
 	{"VoteForUnsyncedLogElectsNoLaterProcess", []edit{sendVoteRequestsAtOnce}, "lacks a committed write"},

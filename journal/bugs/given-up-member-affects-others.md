@@ -20,6 +20,9 @@ The gossip of removed members is dropped.
 of every seed is checked against the synced logs of a majority. My first version missed the planted acknowledgement bug in 3,000 seeds: the member
 compared the leader's probe with its checkpoint and exited first. It needs a probe without entries, as after an eviction from the log cache, which is now a fault.
 
+**A regression.** My first fix also cleared the put limit in the reports of cab6a331, which have no epoch. A tester found that an upgraded leader
+then refused all puts in a cluster that had once had an attestation. Those limits now count.
+
 **Cost.** Terms after an attestation have 18 digits. In a cluster that had an attestation under cab6a331, the lag and hashes of members of that release
 are ignored during a rolling upgrade.
 
