@@ -49,7 +49,7 @@ func (s *service) needsAudit(ctx context.Context, method string) bool {
 	case pb.KV_Range_FullMethodName, pb.KV_RangeStream_FullMethodName, pb.KV_Txn_FullMethodName,
 		pb.Watch_Watch_FullMethodName:
 		return rpcmeta.ReadsHistory(ctx) && !grpcserver.GetStream(ctx).IsFromProxy() // A proxy audits its own clients.
-	case deltapb.Delta_ReadEvents_FullMethodName, historypb.History_WatchBatches_FullMethodName:
+	case deltapb.Delta_ReadEvents_FullMethodName:
 		return !grpcserver.GetStream(ctx).IsFromProxy()
 	default:
 		return false
@@ -113,11 +113,6 @@ func (c *auditedCall) recordRequest(request any) {
 	restore, _ := request.(*historypb.RestoreRequest)
 	if restore.GetWrites() != nil {
 		request = restore.GetWrites()
-	}
-	if envelope, isBatch := request.(*historypb.WatchBatchesRequest); isBatch {
-		watch := &pb.WatchRequest{}
-		_ = proto.Unmarshal(envelope.WatchRequest, watch) // The handler refuses a malformed one.
-		request = watch
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

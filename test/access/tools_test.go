@@ -244,12 +244,3 @@ func TestMemberThatReachesNoPeerRefusesAttestation(t *testing.T) {
 	_, err := history.Attest(ctx, &historypb.AttestRequest{DiskNotRestored: true})
 	require.ErrorContains(t, err, "this member reaches no other")
 }
-
-func TestWatchBatchesIsAudited(t *testing.T) {
-	t.Parallel()
-	f, method := startEnabledFixture(t, localcluster.Config{}), historypb.History_WatchBatches_FullMethodName
-	send := f.newGRPCSender(f.GetEndpoints()[0], f.newTokenCaller("tenant"))
-	require.NoError(t, send(method, buildKeyRequests(t, allowedScope)[method][0]))
-	processtest.WaitUntilLogged(t, f.Members[0].LogPath, "method=WatchBatches")
-	require.Regexp(t, "method=WatchBatches .* user=tenant .*"+ownPrefix, localcluster.ReadLogTail(f.Members[0].LogPath, 1<<20))
-}
