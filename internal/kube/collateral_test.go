@@ -161,3 +161,14 @@ func TestPruneRefusesNodeWithPod(t *testing.T) {
 	require.Equal(t, []string{"conflict node/busy", "delete node/idle"},
 		listDecisions(f.makePlan(client.SelectPrefix("/registry/minions/"), request)))
 }
+
+func TestUndeleteOfFinalizedNamespaceNeedsRestartedController(t *testing.T) {
+	f := startFixture(t)
+	f.putObject(keptKey, &corev1.ConfigMap{ObjectMeta: kubetest.NewMetadata("kept")})
+	f.putTerminating(namespaceKey, newNamespace())
+	f.deletePrefix(namespaceKey)
+	keys, request := client.SelectKey(namespaceKey), undelete
+	requireDecision(t, f.makePlan(keys, request), kube.ActionConflict, "removed before configmap/kept")
+	request.AllowUnchecked = true
+	require.Equal(t, []string{"create namespace/shop"}, listDecisions(f.makePlan(keys, request)))
+}

@@ -65,7 +65,7 @@ func TestRepeatedRewindCoversRecreatedSecret(t *testing.T) {
 					secret.Data = map[string][]byte{"password": []byte(password)}
 					f.putObject(laterSecretKey, secret)
 					if mode == "namespace" {
-						key = namespaceKey
+						key, request.AllowUnchecked = namespaceKey, true // The Namespace can leave the StatefulSet.
 						f.deleteNamespaceInOrder(laterSecretKey, deploymentKey)
 					} else {
 						f.pruneToRevision(undoRevision)

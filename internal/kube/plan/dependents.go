@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/kube"
@@ -56,6 +57,25 @@ func (p *Planner) refuseTerminatingContent() {
 				child.DeletionRevision > container.Deleted.BaseRevision && p.steps[child.Key] == nil &&
 				p.isPermitted(child.Incarnation) && p.coversChild(container, child) {
 				p.RefusePendingDeletion(container, child.Incarnation)
+			}
+		}
+	}
+}
+
+// refuseUnfinishedPasses makes a conflict of each recreated Namespace that was finalized by force, and has left content.
+// A pass of the namespace controller does not read the Namespace again, and so continues with the recreated objects.
+func (p *Planner) refuseUnfinishedPasses() {
+	for _, step := range p.listSteps() {
+		if p.Request.AllowUnchecked || step.Ref.Path != kube.PathNamespaces || step.IsFinal || !step.IsAbsent() ||
+			p.isNameTaken(step) {
+			continue
+		}
+		for _, child := range step.Deleted.Children {
+			if child.Relation == graph.Container && !child.IsRemoved() && kube.ExcludedResources[child.Ref.Path] == "" {
+				step.RefuseUnchecked(fmt.Sprintf("it was removed before %s, so the namespace controller may still be "+
+					"deleting its content; restart kube-controller-manager first", child.Ref))
+				step.IsFinal = true
+				break
 			}
 		}
 	}

@@ -121,6 +121,7 @@ func MakePlan(g *graph.Graph, request kube.Request, adapters Adapters, now time.
 	p.addUnreadableChildren()
 	p.addLiveDependents()
 	p.refuseTerminatingContent()
+	p.refuseUnfinishedPasses()
 	for _, step := range p.listSteps() {
 		if !step.CancelsDeletion {
 			callAdapter(adapters[step.Ref.Path].Complete, step)

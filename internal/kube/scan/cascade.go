@@ -387,20 +387,23 @@ func (s *scanner) readLiveObjects(ctx context.Context, scope Scope) {
 		isRemoved[kube.GetUIDPrefix(owner.uid)] = true
 	}
 	known := s.getGraph()
-	isDeleted := func(container kube.Ref) bool {
-		return slices.ContainsFunc(known.ListIncarnations(container.GetKey()), (*graph.Incarnation).IsRemoved)
+	hasOutlivedContainer := func(ref kube.Ref, live *kube.Entry) bool {
+		return slices.ContainsFunc(ref.ListContainers(), func(container kube.Ref) bool {
+			parent := known.FindAt(container.GetKey(), live.CreateRevision)
+			return parent != nil && parent.IsRemoved()
+		})
 	}
 	var terminating []*kube.Entry
 	addLiveVersion := func(live *kube.Entry) {
 		key, owners := string(live.Key), live.ListOwners()
 		ref := kube.ParseKey(scope.Prefix, key)
-		path := ref.Path
+		path, isLeft := ref.Path, hasOutlivedContainer(ref, live)
 		// The first mark shows whether a deleted Namespace or CRD has caused the deletion.
-		if live.IsTerminating() && (s.request.CancelDeletion || slices.ContainsFunc(ref.ListContainers(), isDeleted)) {
+		if live.IsTerminating() && (s.request.CancelDeletion || isLeft) {
 			terminating = append(terminating, live)
 		}
 		_, isKept := s.refs[key]
-		if len(owners) > 0 && (path == kube.PathPods || path == kube.PathLeases) {
+		if isKept = isKept || isLeft; len(owners) > 0 && (path == kube.PathPods || path == kube.PathLeases) {
 			isKept = isKept ||
 				slices.ContainsFunc(owners,
 					func(owner metav1.OwnerReference) bool { return isRemoved[kube.GetUIDPrefix(owner.UID)] })
