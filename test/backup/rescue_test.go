@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
@@ -93,6 +94,26 @@ func TestRescueHoldsLastAcknowledgedWrite(t *testing.T) {
 	require.NoError(t, members[2].Kill())
 	requireRevctlError(t, members[2].ClientURL, append(arguments, filepath.Join(directory, "partial"))...)
 	require.NoFileExists(t, filepath.Join(directory, "partial"))
+}
+
+func TestRescueKeepsRevisionThatStoppedSurvivorHasPublished(t *testing.T) {
+	t.Parallel()
+	original, path := clustertest.StartCluster(t, localcluster.Config{MemberCount: 2}), filepath.Join(t.TempDir(), "rescue")
+	ctx, survivor := clustertest.NewContext(t), original.GetMembers()[0]
+	write, err := clustertest.NewClient(t, original, survivor).Put(ctx, "key", "value")
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(original.GetMembers()[1].Kill(), survivor.Stop()))
+	startIsolated(t, original, survivor)
+	require.Eventually(t, func() bool { return getMemberRevision(t, original, survivor) == write.Header.Revision }, time.Minute, 10*time.Millisecond)
+	runRevctl(t, "--endpoints", survivor.ClientURL, "snapshot", "save", "--without-quorum", path)
+	description, err := backup.Verify(ctx, backup.File{Path: path})
+	require.NoError(t, err)
+	require.Equal(t, write.Header.Revision, description.PublishedRevision)
+
+	restored, _ := restoreCluster(t, path)
+	response, err := clustertest.NewClient(t, restored).Get(ctx, "key")
+	require.NoError(t, err)
+	require.Equal(t, write.Header.Revision, response.Kvs[0].ModRevision)
 }
 
 func TestCopiesOfDifferentClustersAreNotRanked(t *testing.T) {

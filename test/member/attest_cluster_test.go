@@ -63,3 +63,41 @@ func TestCopiedDiskPreventsAttestationAndUnattendedRecovery(t *testing.T) {
 	require.NoError(t, err)
 	require.NotContains(t, string(log), "accepted an operator's attestation")
 }
+
+func TestLossBelowClusterVersion6NeedsRescue(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{MemberCount: 3, ExtraFlags: []string{"--hold-cluster-version"}})
+	wiped := cluster.Members[1]
+	cluster.WriteKeys(cluster.Members[0], 10)
+	cluster.RequireAcknowledgedWrites()
+	cluster.ApplyToEach((*localcluster.Member).Kill, cluster.Members[1:]...)
+	require.NoError(t, os.RemoveAll(wiped.DataDirectory))
+	require.NoError(t, wiped.Start())
+
+	const advice = `"revctl snapshot save --without-quorum", because the revision cannot jump below cluster version 6`
+	processtest.WaitUntilSucceeds(t, func() error {
+		_, err := cluster.RunRevctl("member", "attest", "--members-lost", "--yes", "--endpoints", wiped.ClientURL)
+		require.Error(t, err)
+		if strings.Contains(err.Error(), advice) {
+			return nil
+		}
+		return err
+	})
+}
+
+func TestAttestExplainsWaitThatHasNotBegun(t *testing.T) {
+	t.Parallel()
+	cluster := startRebootedMajority(t, func(*localcluster.Member) {})
+	cluster.ApplyToEach((*localcluster.Member).Kill, cluster.Members[:2]...)
+	require.NoError(t, cluster.Members[0].Start("--election-timeout=50000"))
+	processtest.WaitUntilSucceeds(t, func() error {
+		_, err := cluster.RunRevctl("member", "attest", "--disk-not-restored", "--yes", "--dial-timeout=1s",
+			"--endpoints", strings.Join(cluster.GetEndpoints(), ","))
+		require.Error(t, err)
+		if !strings.Contains(err.Error(), "after five election timeouts without a leader") {
+			return err
+		}
+		require.ErrorContains(t, err, cluster.Members[2].ClientURL+" gave no evidence")
+		return nil
+	})
+}
