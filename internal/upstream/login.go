@@ -112,14 +112,14 @@ func (t *TokenSource) getToken(ctx context.Context, connection grpc.ClientConnIn
 	return t.token, nil
 }
 
-func (t *TokenSource) authenticate(ctx context.Context, connection grpc.ClientConnInterface) (_ *pb.AuthenticateResponse, err error) {
-	login := t.Login
-	if login.passwordPath != "" {
-		if login, err = ReadLogin(login.User, login.passwordPath); err != nil {
-			return nil, err
+// authenticate requires loginSlot. It keeps the last password if its file is gone, or is a pipe that can be read only once.
+func (t *TokenSource) authenticate(ctx context.Context, connection grpc.ClientConnInterface) (*pb.AuthenticateResponse, error) {
+	if info, err := os.Stat(t.passwordPath); err == nil && info.Mode().IsRegular() {
+		if current, err := ReadLogin(t.User, t.passwordPath); err == nil {
+			t.Password = current.Password
 		}
 	}
-	return pb.NewAuthClient(connection).Authenticate(ctx, &pb.AuthenticateRequest{Name: login.User, Password: login.Password})
+	return pb.NewAuthClient(connection).Authenticate(ctx, &pb.AuthenticateRequest{Name: t.User, Password: t.Password})
 }
 
 func (t *TokenSource) getValidToken() (token string, isValid bool) {

@@ -11,6 +11,9 @@ The password file was read once.
 
 A login that fails for good counts as a denial, so the proxy ends its streams, and clients move to their other endpoints. Each login reads the file again.
 
+The first version did so unconditionally. The next tester found that a proxy with `--password-file <(command)` then never logged in, and that one whose file was removed
+stopped at its next login. Only a regular file is read again, and the last password stays if that fails.
+
 ## Test
 
-`TestProxyEndsItsWatchesUntilItHasItsNewPassword` in test/access.
+`TestProxyEndsItsWatchesUntilItHasItsNewPassword` in test/access, and `TestLoginKeepsPasswordThatCannotBeReadAgain` in internal/upstream.
