@@ -33,6 +33,7 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, released build) *fixture {
+	clustertest.BuildProgram(t, "revctl") // A later build could outlast the history window.
 	ctx, cancelTimeout := context.WithTimeout(t.Context(), 3*clustertest.Timeout)
 	t.Cleanup(cancelTimeout)
 	ctx, cancel := context.WithCancelCause(ctx)
