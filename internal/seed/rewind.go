@@ -81,8 +81,9 @@ func rewindStore(engine storage.Engine, store *mvcc.Store, sourceRevision, start
 	changedKeys := slices.Sorted(maps.Keys(keptLeases))
 	unproven, err := listUnprovenVersions(view, store, changedKeys, keptLeases, sourceRevision)
 	if err == nil {
-		// The expiry of each lease can take a revision too.
-		err = store.JumpRevision(startRevision - kv.Revision(len(changedKeys)+store.CountLeases()+len(unproven)) - 1)
+		// The expiry of each lease can take a revision too. One must stay skipped, by which the jump to startRevision is
+		// recognized after a later one.
+		err = store.JumpRevision(startRevision - kv.Revision(len(changedKeys)+store.CountLeases()+len(unproven)) - 2)
 	}
 	if err != nil {
 		return 0, err

@@ -62,7 +62,8 @@ func RestoreBackup(
 				seed.Digest += fmt.Sprintf(" published up to revision %d", content.PublishedRevision)
 			}
 			if at != nil {
-				seed.Digest += fmt.Sprintf(" as of revision %d", restored.BackupRevision)
+				// It differs from that of an earlier release, which numbers the writes of the rewind differently.
+				seed.Digest += fmt.Sprintf(" as of its revision %d", restored.BackupRevision)
 			}
 			return err
 		})

@@ -203,3 +203,23 @@ func TestTypeThatWasDeletedBeforeGapResolves(t *testing.T) {
 	f.runWithArchive("changes", "widgets", "-n", "shop", "--since", earlierTime, "--until", earlierTime)
 	require.Contains(t, f.runWithArchive("undelete", "crd/widgets.example.com", "--since", earlierTime, "--dry-run"), "widgets.example.com/first")
 }
+
+// The first restore rewinds exactly one key, whose write could take the revision just below the jump.
+func TestTimeBeforeFirstOfTwoRestoresIsUnknown(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
+	f.putValues("/marker", "first")
+	firstTime := formatNow()
+	f.putValues("/marker", "second")
+	killArchiver := f.startArchiver()
+	archivedID := f.waitForStatus(func(archive.Status) bool { return true }).Newest.ClusterID
+	killArchiver()
+	f.putValues("/marker", "lost")
+	lostTime := formatNow()
+	f.restoreCluster(1, "--at", firstTime)
+	killArchiver = f.startArchiver("--replaces-cluster", fmt.Sprintf("%x", archivedID))
+	f.putAndWait("third")
+	killArchiver()
+	f.restoreCluster(1)
+	f.requireRevctlError("restore or recovery is unknown", "get", "/marker", "--at", lostTime)
+}
