@@ -223,26 +223,3 @@ func (r eventRecorder) Write(data []byte) (int, error) {
 	}
 	return r.blockedRecorder.Write(data)
 }
-
-func TestGatewayWaitsForMemoryOfOneChunk(t *testing.T) {
-	const valueBytes = 1400 << 10
-	s := startServerWithLargeValues(t, api.Config{StallTimeout: time.Hour, RequestTimeout: testTimeout})
-	var cancelFunctions []func()
-	for range 3 { // They leave less than the three copies of an event with two values.
-		cancel, _, err := s.stallResponse(t, pb.KV_Range_FullMethodName, newLimitedRange(0))
-		require.NoError(t, err)
-		cancelFunctions = append(cancelFunctions, cancel)
-	}
-	var revision int64
-	for range 2 {
-		response, err := s.kv.Put(s.ctx, &pb.PutRequest{Key: []byte("a"), Value: make([]byte, valueBytes)})
-		require.NoError(t, err)
-		revision = response.Header.Revision
-	}
-	reader := startGatewayWatch(t, s, fmt.Sprintf(`{"create_request":{"key":"YQ==","start_revision":%d,"prev_kv":true}}`, revision))
-	require.Contains(t, readJSONChunk(t, reader), `"created":true`)
-	for _, cancel := range cancelFunctions {
-		time.AfterFunc(200*time.Millisecond, cancel)
-	}
-	require.Greater(t, len(readJSONChunk(t, reader)), 2*valueBytes)
-}

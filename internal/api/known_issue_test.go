@@ -73,5 +73,5 @@ func TestGatewaySendsOneChunkWithoutResponseMemory(t *testing.T) {
 	chunk := readJSONChunk(t, reader)
 	require.True(t, strings.Contains(chunk, `"events"`), "chunk starts with %.200s", chunk)
 	require.Less(t, len(chunk), 2*valueBytes, unexpectedPassMessage)
-	t.Skip("expected failure: the gateway writes a response in parts if its copies exceed the share of large responses")
+	t.Skip("expected failure: without memory for a large response, the gateway writes it in parts")
 }

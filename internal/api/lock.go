@@ -16,6 +16,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/api/gateway"
 	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/api/lockpb"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
 const (
@@ -156,11 +157,17 @@ func (s *lockServer) watchEvents(
 	ctx context.Context, request *pb.WatchCreateRequest, visit func(*pb.ResponseHeader, *mvccpb.Event) error,
 ) error {
 	budget := s.server.limiter.NewReservation(ctx, nil)
-	var visitErr error
-	reserve := func(sizeBytes int) error { return budget.ReserveBytes(limit.GatewayCopyCount * sizeBytes) }
-	err := s.loopback.Watch(ctx, request, reserve, func(response *pb.WatchResponse) error {
+	var err, visitErr error
+	// The server takes a stream that waits for memory for a stalled one, and can end it. The watcher then resumes.
+	mayHaveWaited := true
+	reserve := func(sizeBytes int) error {
+		mayHaveWaited = mayHaveWaited || limit.GatewayCopyCount*sizeBytes > mvcc.UnaccountedBytes
+		return budget.ReserveBytes(limit.GatewayCopyCount * sizeBytes)
+	}
+	handleResponse := func(response *pb.WatchResponse) error {
 		visitErr = sendWithMemory(ctx, budget, func() (err error) {
 			for index := 0; index < len(response.Events) && err == nil; index++ {
+				request.StartRevision = response.Events[index].Kv.ModRevision + 1
 				err = visit(response.Header, response.Events[index])
 			}
 			return err
@@ -169,8 +176,12 @@ func (s *lockServer) watchEvents(
 			return errStopWatch
 		}
 		return visitErr
-	})
-	budget.ReleaseMemory()
+	}
+	for mayHaveWaited && visitErr == nil && ctx.Err() == nil {
+		mayHaveWaited = false
+		err = s.loopback.Watch(ctx, request, reserve, handleResponse)
+		budget.ReleaseMemory()
+	}
 	if errors.Is(visitErr, errStopWatch) {
 		return nil
 	} else if visitErr != nil {

@@ -19,7 +19,7 @@ const etcdAccessPollInterval = time.Second
 
 // etcdAccess holds users and roles of etcd that the store has not copied. That takes a snapshot, and a running revctl.
 type etcdAccess struct {
-	// read has no password hashes. merged is the result of base.WithRolesOf(read).
+	// read has no password hashes. merged is base, restricted to read and to the earlier reads since base was copied.
 	read         *accesspb.State
 	base, merged *auth.State
 }
@@ -35,7 +35,7 @@ func (s *service) getAccess() *auth.State {
 		if newer.base == copied {
 			return newer.merged
 		}
-		s.etcdAccess.CompareAndSwap(newer, &etcdAccess{newer.read, copied, copied.WithRolesOf(newer.read)})
+		s.etcdAccess.CompareAndSwap(newer, &etcdAccess{newer.read, copied, copied.RestrictTo(newer.read)})
 	}
 }
 
@@ -89,7 +89,8 @@ func (s *service) refreshEtcdAccess() error {
 		read.Roles = append(read.Roles, role)
 	}
 	if err == nil {
-		s.etcdAccess.Store(&etcdAccess{read: read})
+		base := s.Backend.GetStore().GetAccess() // If a newer copy follows, getAccess replaces the result.
+		s.etcdAccess.Store(&etcdAccess{read, base, s.getAccess().RestrictTo(read)})
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"go.etcd.io/etcd/api/v3/authpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -276,19 +277,38 @@ func (s *State) ReplaceWith(copied *accesspb.State) *State {
 	return NewState(copied)
 }
 
-// WithRolesOf returns s with the users and roles of later, which is from etcd and has no passwords. Each user keeps the
-// password and the tokens that it has in s.
-func (s *State) WithRolesOf(later *accesspb.State) *State {
-	merged := proto.CloneOf(later)
-	merged.IsEnabled, merged.Sequence = s.IsEnabled(), s.GetSequence()
-	sortState(merged)
-	for _, user := range merged.Users {
-		if known := s.FindUser(string(user.Name)); known != nil {
-			user.PasswordHash, user.HasNoPassword = known.PasswordHash, known.HasNoPassword
-			user.TokenKey, user.KeySequence = known.TokenKey, known.KeySequence
+// RestrictTo returns s without the users, grants and permissions that later lacks. That is from etcd and has no passwords,
+// so it adds nothing: a user of the same name can be another person.
+func (s *State) RestrictTo(later *accesspb.State) *State {
+	allowed, restricted := proto.CloneOf(later), proto.CloneOf(s.message)
+	sortState(allowed)
+	limits := NewState(allowed)
+	restricted.Users = slices.DeleteFunc(restricted.Users, func(user *accesspb.User) bool {
+		current := limits.FindUser(string(user.Name))
+		user.Roles = slices.DeleteFunc(user.Roles, func(role []byte) bool { return !hasRole(current, string(role)) })
+		return current == nil
+	})
+	for _, role := range restricted.Roles {
+		role.Permissions = intersectPermissions(role.Permissions, limits.FindRole(string(role.Name)).GetPermissions())
+	}
+	return NewState(restricted)
+}
+
+// intersectPermissions returns what both lists grant for identical ranges.
+func intersectPermissions(first, second []*accesspb.Permission) (common []*accesspb.Permission) {
+	const readWrite = int32(authpb.Permission_READWRITE)
+	for _, a := range first {
+		for _, b := range second {
+			switch {
+			case !bytes.Equal(a.Key, b.Key) || !bytes.Equal(a.RangeEnd, b.RangeEnd):
+			case a.Type == b.Type || b.Type == readWrite:
+				common = append(common, a)
+			case a.Type == readWrite:
+				common = append(common, b)
+			}
 		}
 	}
-	return NewState(merged)
+	return common
 }
 
 func sortState(message *accesspb.State) {

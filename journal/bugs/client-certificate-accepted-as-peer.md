@@ -38,3 +38,7 @@ anyway, and where a removed member and a member of another cluster need an answe
 The fixtures with one authority now name their peers. In a cluster that already has users and no names, a certificate with the server
 usage for a member's own host still passes, as do all if the members dial with certificates for clients only. A member that was removed
 while it was down is not told so there.
+
+An independent tester then replaced two members while the third was down. That one refuses both, because nobody that it knows can vouch for them, until it gets
+the flags or a current `--initial-cluster` (`TestMemberAcceptsPeerThatWasAddedWhileItWasDown`, an expected failure). Accepting them would let a client lead any member that is cut off.
+A proof by a shared token key would need a user with a password, and was not built.

@@ -22,15 +22,21 @@ read waits, so they take over the inner one, as the gateway does.
 Reserving a page as it grows was not enough for `ReadChanges`: 400 calls each read a first event of 1 MB, and reached 482 MiB. The
 page now also takes a scan slot.
 
-A watch response of the JSON gateway now waits for the memory of one chunk. It is still split above twice the receive limit, or if three copies exceed the share of large responses. Lifting the first limit failed `TestGatewayHoldsOnlyPartsOfResponseOfStream`.
+## What a wait breaks
+
+K55 stays open. For a while, a watch response of the JSON gateway waited for the memory of one chunk. An independent tester then showed that 60 stalled
+clients, which hold that memory, ended 8 to 10 of 10 reading ones: a loopback call that waits counts as stalled. Exempting it would still delay every
+reader by 3 s for each round of stalled clients, so the wait was removed.
+
+The loopback watch of `Observe` is aborted in the same way, and a new read of the leader skipped values. It now resumes after its last event.
 
 ## Tests
 
 `TestConcurrentLargeCallsOfEveryMethodStayWithinBudget` in test/resources sends 400 calls with a large request for each row of the
 method table, and 400 for each of 20 methods with a large response. Its peak was at most 246 MiB in 29 runs, and 2.4 GiB in the old code.
 That is mostly garbage below Go's limit, so the test now lowers that limit to 192 MiB for a margin.
-Also `TestSplitCopiesNoEvent` and `TestGatewayWaitsForMemoryOfOneChunk`.
+Also `TestSplitCopiesNoEvent` and `TestObserverSkipsNoValueWhileItWaitsForMemory`.
 
 ## Cost
 
-The archiver takes turns with other large reads. Observers of a large value can fall behind, and then skip to the current one.
+The archiver takes turns with other large reads. Observers of a large value wait for the memory that stalled ones hold, until those are disconnected.

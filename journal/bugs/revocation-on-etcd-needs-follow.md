@@ -11,7 +11,10 @@ The manual listed it (K17).
 | Let the leader propose such a copy | It would race with the steps of `follow` |
 
 **Fix.** While the copy has authentication enabled, each member asks etcd for its auth revision once a second. If that is higher, it reads the users and roles
-through the Auth calls, and checks against those, with the passwords of the copy. Nothing is replicated, so no cluster version is needed.
+through the Auth calls, and removes from its copy what they lack. Nothing is replicated, so no cluster version is needed.
+
+**Wrong guess.** The first fix took etcd's roles as they were, with the passwords of the copy. An independent tester deleted a user and created a root user of that
+name, whose role the old password then had. A poll now only removes, and what it has removed returns only with a new copy.
 
 **Test.** `TestRevocationOnEtcdAppliesToStoreWithoutFollow` in test/access, which was the expected failure.
 

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 	"github.com/voskar-cloud/revstore/test/internal/processtest"
@@ -81,6 +82,19 @@ func TestRevocationOnEtcdAppliesToStoreWithoutFollow(t *testing.T) {
 
 	etcd.requireSuccess(etcd.root.UserDelete(f.Context, "tenant"))
 	waitUntilFails(rpctypes.ErrAuthFailed)
+
+	// The last change shows when the member has read the others.
+	etcd.requireSuccess(etcd.root.UserAdd(f.Context, "tenant", "password of another person"))
+	etcd.requireSuccess(etcd.root.UserGrantRole(f.Context, "tenant", "root"))
+	etcd.requireSuccess(etcd.root.UserGrantRole(f.Context, "proxy", "root"))
+	etcd.requireSuccess(etcd.root.UserRevokeRole(f.Context, "proxy", auth.ProxyRole))
+	reader := f.newClient("proxy", f.GetEndpoints()...)
+	require.Eventually(t, func() bool {
+		_, err := reader.Get(f.Context, otherPrefix)
+		return errors.Is(err, rpctypes.ErrPermissionDenied)
+	}, clustertest.Timeout, 10*time.Millisecond)
+	_, err = tenant.Get(f.Context, otherPrefix)
+	require.ErrorIs(t, err, rpctypes.ErrAuthFailed)
 }
 
 func TestPasswordChangeOnEtcdAppliesToStoreWithoutFollow(t *testing.T) {

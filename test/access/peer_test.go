@@ -10,6 +10,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -20,6 +21,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/snapshot"
 	"github.com/voskar-cloud/revstore/internal/transport"
@@ -29,13 +31,17 @@ import (
 // unnamedPeersFlag undoes peerNameFlag.
 const unnamedPeersFlag = "--peer-cert-allowed-cn="
 
+func (f *fixture) newPeerDialer(files localcluster.CertificateFiles, sourceAddress string) *tls.Dialer {
+	config, err := files.LoadClientConfig()
+	require.NoError(f.T, err)
+	return &tls.Dialer{NetDialer: &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(sourceAddress)}}, Config: config}
+}
+
 // listOpenPeerRoutes returns the routes of member's peer listener that accept files from sourceAddress.
 func (f *fixture) listOpenPeerRoutes(
 	member *localcluster.Member, files localcluster.CertificateFiles, sourceAddress string,
 ) (routes []string) {
-	config, err := files.LoadClientConfig()
-	require.NoError(f.T, err)
-	dialer := &tls.Dialer{NetDialer: &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(sourceAddress)}}, Config: config}
+	dialer := f.newPeerDialer(files, sourceAddress)
 	client := &http.Client{Transport: &http.Transport{DialTLSContext: dialer.DialContext}}
 	defer client.CloseIdleConnections()
 	current, err := f.root.Get(f.Context, ownPrefix)
@@ -118,4 +124,28 @@ func TestClientOfSharedAuthorityGetsNoPeerRoute(t *testing.T) {
 	require.NoError(t, outdated.Start(unnamedPeersFlag, "--listen-peer-urls="+outdated.PeerURL))
 	f.waitUntilServing(outdated.ClientURL)
 	require.Len(t, f.listOpenPeerRoutes(outdated, otherHost, "127.0.0.2"), 5)
+}
+
+func TestMemberAcceptsPeerThatWasAddedWhileItWasDown(t *testing.T) {
+	t.Parallel()
+	f := startEnabledFixture(t, localcluster.Config{MemberCount: 3, TLS: true})
+	outdated := f.Members[0]
+	f.requireSuccess(f.newClient("root", outdated.ClientURL).Put(f.Context, ownPrefix, "value"))
+	require.NoError(t, outdated.Stop())
+	f.root = f.newClient("root", f.GetEndpoints()[1:]...)
+	processtest.WaitUntilSucceeds(t, func() error { return f.PutNewKey(f.Context, f.root) })
+	addedURL := strings.Replace("https://"+processtest.ReserveAddress(t), "127.0.0.1", "127.0.0.2", 1)
+	f.requireSuccess(f.root.MemberAddAsLearner(f.Context, []string{addedURL}))
+	f.ApplyToEach((*localcluster.Member).Kill, f.Members[1:]...)
+	require.NoError(t, outdated.Start(unnamedPeersFlag))
+
+	files, err := f.Authority.IssueNamedCertificate(t.TempDir(), "added", "127.0.0.2")
+	require.NoError(t, err)
+	client := &http.Client{Transport: &http.Transport{DialTLSContext: f.newPeerDialer(files, "127.0.0.2").DialContext}}
+	defer client.CloseIdleConnections()
+	require.Eventually(t, func() bool {
+		_, err := processtest.FetchURL(client, outdated.PeerURL+bootstrap.Path)
+		return strings.Contains(fmt.Sprint(err), "valid for no member's peer URL")
+	}, clustertest.Timeout, 10*time.Millisecond, "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: if no member that it knows runs, a member cannot tell a new peer from a client of the same authority")
 }

@@ -186,19 +186,16 @@ func (c *gatewayCall) DisconnectClient() {
 	}
 }
 
-// reserveChunk waits until a watch response of sizeBytes can be written as one chunk, which clients such as etcd3gw
-// decode by itself. It leaves c.chunkMemory nil if the response can never fit, or exceeds an event with two values of the
-// largest size.
-func (c *gatewayCall) reserveChunk(sizeBytes int) error {
-	limiter := c.body.config.Limiter
-	if !c.isHTTP1 || sizeBytes > 2*c.body.config.MaxReceiveBytes || limit.GatewayCopyCount*sizeBytes > limiter.GetMaxResponseBytes() {
-		return nil
+// tryReserveChunk reports whether a watch response of sizeBytes can be written as one chunk, which clients such as
+// etcd3gw decode by itself. The limit covers an event with two values of the largest size.
+func (c *gatewayCall) tryReserveChunk(sizeBytes int) bool {
+	var memory limit.Allocation
+	config := c.body.config
+	if c.isHTTP1 && sizeBytes <= 2*config.MaxReceiveBytes &&
+		config.Limiter.TryChargeResponse(&memory, limit.GatewayCopyCount*sizeBytes) {
+		c.chunkMemory = config.Limiter.StartDelivery(c, &memory)
 	}
-	memory, err := limiter.WaitForResponseMemory(c.ctx, limit.GatewayCopyCount*sizeBytes)
-	if err == nil {
-		c.chunkMemory = limiter.StartDelivery(c, &memory)
-	}
-	return err
+	return c.chunkMemory != nil
 }
 
 func (c *gatewayCall) releaseChunk() {

@@ -94,9 +94,6 @@ func (s *gatewayStream) RecvMsg(response any) error {
 		return s.convertError(s.failure)
 	}
 	sizeBytes, err := grpcserver.ReadRawPrefix(s.response.Body)
-	if err == nil && sizeBytes > maxJSONPartBytes && s.method == pb.Watch_Watch_FullMethodName {
-		err = s.call.reserveChunk(sizeBytes)
-	}
 	switch {
 	case errors.Is(err, io.EOF):
 		err = cmp.Or(grpcserver.DecodeRawStatus(s.response), io.EOF)
@@ -106,7 +103,7 @@ func (s *gatewayStream) RecvMsg(response any) error {
 		}
 		return err
 	case err != nil:
-	case sizeBytes <= maxJSONPartBytes, s.call.chunkMemory != nil:
+	case sizeBytes <= maxJSONPartBytes, s.method == pb.Watch_Watch_FullMethodName && s.call.tryReserveChunk(sizeBytes):
 		err = readMessage(s.response.Body, sizeBytes, response.(proto.Message))
 	default:
 		s.call.writeLargeResponse = func() {

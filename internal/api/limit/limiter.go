@@ -3,7 +3,6 @@
 package limit
 
 import (
-	"context"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -81,11 +80,6 @@ func (l *Limiter) TryChargeRequest(memory *Allocation, sizeBytes int) bool {
 // TryChargeResponse makes memory hold sizeBytes of the memory for large responses, if that needs no wait.
 func (l *Limiter) TryChargeResponse(memory *Allocation, sizeBytes int) bool {
 	return memory.tryGrow(l.pools[largeClass], sizeBytes)
-}
-
-// WaitForResponseMemory returns sizeBytes, at most GetMaxResponseBytes, of the share for responses of that size.
-func (l *Limiter) WaitForResponseMemory(ctx context.Context, sizeBytes int) (Allocation, error) {
-	return l.estimateAllocation(sizeBytes, 0).pool.waitForAllocation(ctx, sizeBytes, l.timeout)
 }
 
 // PauseIfDue is called after each piece of bulk work, and waits while apply or the garbage collector lacks processors.
