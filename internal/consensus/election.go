@@ -63,7 +63,7 @@ func (n *Node) isLeaderOverdue() bool {
 }
 
 func (n *Node) canCampaign() bool {
-	if !n.recovery.IsTrusted() || !n.applied.Membership.IsVoter(n.id) {
+	if !n.recovery.IsTrusted() || !n.applied.Membership.IsVoter(n.id) || n.lacksCommittedEpoch(n.appends.durableLast.Term, n.term) {
 		return false
 	}
 	// This member's own vote counts toward the limit on absent voters.

@@ -14,6 +14,35 @@ import (
 //
 // Invariant: a peer's index counts only together with the term, or at least the epoch, of its entry.
 
+// exchangeEpoch spreads the knowledge that an epoch has a committed entry, with every message that can spread its terms. It
+// includes members that are unknown or removed, because those are properties of one branch.
+func (n *Node) exchangeEpoch(from uint64, encodedIncarnations []byte) {
+	switch epoch := rejoin.DecodeEpoch(encodedIncarnations); {
+	case len(encodedIncarnations) == 0, n.fetch.staged != nil:
+	case epoch < n.incarnations.GetEpoch():
+		n.sendControl(from, control{Incarnations: n.incarnations.GetEncoding()})
+	default:
+		n.recordCommittedEpoch(epoch)
+	}
+}
+
+// recordCommittedEpoch stores epoch no later than any of its terms, and deposes a leader of an earlier one.
+func (n *Node) recordCommittedEpoch(epoch uint64) {
+	if n.incarnations.RaiseEpoch(epoch) {
+		n.incarnations.encodeField()
+		n.queueIncarnations()
+	}
+	n.raiseTerm(rejoin.GetFirstTerm(epoch))
+}
+
+// lacksCommittedEpoch reports whether a log that ends in lastTerm cannot lead term. Raft's own comparison of the logs
+// misses that among given-up voters, which can be a quorum of a membership that only they have. Only a further
+// attestation, with a later epoch, can continue from such a log.
+func (n *Node) lacksCommittedEpoch(lastTerm, term uint64) bool {
+	epoch := n.incarnations.GetEpoch()
+	return rejoin.GetEpoch(lastTerm) < epoch && rejoin.GetEpoch(term) <= epoch
+}
+
 // addAcknowledgedTerm sets LogTerm in the acknowledgement of an earlier epoch's entry, and returns false if that must not be
 // sent. Raft acknowledges its commit index without a comparison.
 func (n *Node) addAcknowledgedTerm(sent *raftpb.Message) (canSend bool) {
@@ -39,7 +68,7 @@ func (n *Node) isAcknowledgementGivenUp(response *raftpb.Message) bool {
 }
 
 // isMessageGivenUp reports whether received states a membership that the applied epoch has given up: this member's removal,
-// or a voter that it does not know. An answer would pass the current term to members that can form a quorum of their own.
+// or a voter that it does not know.
 func (n *Node) isMessageGivenUp(from uint64, received *message) bool {
 	epoch := n.applied.getEpoch()
 	if epoch == 0 {

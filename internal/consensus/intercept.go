@@ -118,7 +118,7 @@ func (n *Node) checkHeartbeat(heartbeat *raftpb.Message) bool {
 // checkVoteRequest reports whether Raft may consider a request for a vote or a pre-vote.
 //
 // Invariants: a pre-vote for term T is granted only from term T-1, so no campaign is more than one term ahead of a
-// quorum. No vote goes to a log below the rejoin floor.
+// quorum. No vote goes to a log below the rejoin floor, or before a committed epoch.
 func (n *Node) checkVoteRequest(request *raftpb.Message) bool {
 	isVotePending := !n.isVoteDurable() || n.election.IsVotePending(n.now)
 	if request.GetType() == raftpb.MsgPreVote && n.vote != raft.None && isVotePending {
@@ -133,7 +133,7 @@ func (n *Node) checkVoteRequest(request *raftpb.Message) bool {
 		n.raiseTerm(request.GetTerm() - 1)
 	}
 	candidateLast := logentry.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}
-	return n.recovery.CanVoteFor(candidateLast)
+	return !n.lacksCommittedEpoch(candidateLast.Term, request.GetTerm()) && n.recovery.CanVoteFor(candidateLast)
 }
 
 // checkVoteResponse reports whether Raft may count a vote or a pre-vote.

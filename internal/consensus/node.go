@@ -219,6 +219,9 @@ func (n *Node) Receive(from uint64, encodedMessages [][]byte) {
 		}
 	}
 	n.update(func() {
+		for index := range messages {
+			n.exchangeEpoch(from, messages[index].incarnations)
+		}
 		if n.applied.Membership.IsRemoved(from) {
 			n.answerRemovedMember(from, messages)
 			return

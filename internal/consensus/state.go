@@ -53,6 +53,15 @@ func IsSoleVoter(encoded []byte, id uint64, listForgottenMembers func(membership
 		(listForgottenMembers == nil || len(listForgottenMembers(state.Membership)) == 0)
 }
 
+// IsForeignState reports whether the encoded state has never had any of members, so that it is another cluster's.
+func IsForeignState(encoded []byte, members []membership.Member) bool {
+	state, err := decodeState(encoded)
+	return err == nil && !slices.ContainsFunc(members, func(member membership.Member) bool {
+		_, isMember := state.Membership.FindMember(member.ID)
+		return isMember || state.Membership.IsRemoved(member.ID)
+	})
+}
+
 func (s State) hasSoleVoter(id uint64) bool {
 	return slices.Equal(s.Membership.ListVoterIDs(), []uint64{id})
 }

@@ -21,8 +21,10 @@ type Status struct {
 	IsStopped bool
 	// IsLeaderOverdue reports that requests are refused for lack of a leader.
 	IsLeaderOverdue bool
-	Wait            Wait
-	Verdict         outlier.Verdict
+	// LacksEpoch reports, while the leader is overdue, that the log precedes an epoch that has begun without it.
+	LacksEpoch bool
+	Wait       Wait
+	Verdict    outlier.Verdict
 }
 
 // GetStatus returns the current status without locking.
@@ -56,6 +58,7 @@ func (n *Node) publishStatus() {
 	}
 	if n.isLeaderOverdue() {
 		status.IsLeaderOverdue, status.Wait = true, n.describeWait()
+		status.LacksEpoch = n.applied.Index > 0 && n.lacksCommittedEpoch(n.appends.durableLast.Term, n.term)
 	}
 	n.status.Store(status)
 	n.metrics.recordStatus(status, n.id, n.proposals.GetPendingCount(), n.detector.IsOverloaded(n.now))

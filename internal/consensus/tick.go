@@ -33,6 +33,7 @@ func (n *Node) stepTick() bool {
 		n.tickAbsence()
 		n.tickOutliers(lateness)
 		if n.fetch.staged == nil {
+			n.recordCommittedEpoch(n.applied.getEpoch())
 			n.tickRecovery()
 			if n.leadership != nil {
 				n.tickLeader()

@@ -39,7 +39,8 @@ func (r *Replica) GetAttestEvidence() *historypb.AttestEvidence {
 func (r *Replica) formatAdvice(wait consensus.Wait) string {
 	if wait.Obstacle == rejoin.ObstacleNoStorage {
 		return fmt.Sprintf("%s: put back the directory replica/storage of that member, and restart it. "+
-			"Only if that directory is lost, try a rescue from that member, and then move its data directory away", wait.Obstacle)
+			"If that directory is lost, put a copy of another member's in its place, made while that member is stopped. "+
+			"Only if no copy ends this wait, move the member's data directory away, which gives up those entries", wait.Obstacle)
 	}
 	advice, lossCondition := "start the unreachable members or, ", "they are lost for good"
 	if wait.HearsAllVoters {

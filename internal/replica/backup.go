@@ -37,15 +37,16 @@ func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer, reportSize 
 	}
 	appliedIndex, publishedRevision := r.node.GetAppliedIndex(), r.node.GetPublishedRevision()
 	snapshot, err := r.machine.acquireSnapshot()
-	if err != nil && appliedIndex == 0 {
-		return errors.New("this member has no data")
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	defer snapshot.Release()
 	metadata, err := decodeMetadata(snapshot.GetMetadata())
 	if err != nil {
 		return err
+	}
+	if metadata.ConsensusState == nil {
+		return errors.New("this member has no data")
 	}
 	tail, err := consensus.NewEmptyTail(metadata.ConsensusState)
 	if err == nil && isRescue {

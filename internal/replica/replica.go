@@ -172,6 +172,12 @@ func (r *Replica) open() (err error) {
 	if r.machine, state, err = openMachine(r.config, r.directory, r.hub); err != nil {
 		return err
 	}
+	members := importMembers(r.config.Members)
+	if consensus.IsForeignState(state, members) {
+		// Its checkpoint would supersede the log.
+		return fmt.Errorf("%s belongs to another cluster, because it has none of the members of cluster %x; put back this member's own",
+			r.directory.getPath(storageName), r.config.ClusterID)
+	}
 	r.machine.hasLeader = func() bool { return r.node.GetStatus().LeaderID != 0 }
 	options := wal.Options{Clock: r.config.Clock, SegmentBytes: r.config.LogSegmentBytes, CacheBytes: int64(r.config.Memory.GetBytes(membudget.LogCache))}
 	options.PreallocationFS, options.RetryWhileFull = r.config.FS, r.fileSystem.retryWhileFull
@@ -189,7 +195,6 @@ func (r *Replica) open() (err error) {
 	if err := r.detectLostLog(state); err != nil {
 		return err
 	}
-	members := importMembers(r.config.Members)
 	if state == nil && r.config.IsFounder {
 		if r.config.StartRevision != 0 {
 			if err := r.GetStore().JumpRevision(r.config.StartRevision); err != nil {

@@ -199,6 +199,10 @@ func (r *Replica) updateProblems(view clusterView) {
 	if r.machine.hasSnapshotShortage() {
 		problems = append(problems, "this member cannot catch up, because its disk has no space for a snapshot; enlarge the disk or remove other files")
 	}
+	if view.LacksEpoch {
+		problems = append(problems, "the cluster has continued without this member's log, after an attestation of lost members; "+
+			"if the others serve and this remains, move this member's data directory away")
+	}
 	wait := view.Wait
 	if !wait.HearsAllVoters {
 		r.supervisor.adviceTime = view.now + adviceTimeoutCount*r.config.ElectionTimeout

@@ -153,6 +153,59 @@ func TestScenarioGivenUpRemovalStopsNoSurvivor(t *testing.T) {
 	})
 }
 
+// The lost members have replaced the survivor, so two of them are a quorum of their own.
+func TestScenarioGivenUpQuorumElectsNoLeader(t *testing.T) {
+	for name, isElectedBeforeContact := range map[string]bool{"with contact": false, "elected before the contact": true} {
+		t.Run(name, func(t *testing.T) {
+			runMembershipScenario(t, 3, func(c *cluster, members []*member) {
+				stopClients(c)
+				lost, wiped, survivor := members[0], members[1], members[2]
+				killMembers(survivor)
+				c.removeMember(lost, survivor)
+				c.runFor(time.Second)
+				added := requireLearners(c, lost, 1)
+				requirePromotions(c, lost, added)
+				givenUp := []*member{lost, added[0]}
+				c.loseMember(added[0])
+				giveUpMember(c, lost, wiped, survivor)
+				requireWrite(c, survivor)
+				reconnect := disconnectMembers(c, givenUp, members[1:])
+				// Without a commit, their leader serves no client meanwhile.
+				release := holdMessages(c, func(message *raftpb.Message) bool {
+					return message.GetType() == raftpb.MsgAppResp && isSentBy(message, givenUp...)
+				})
+				if !isElectedBeforeContact {
+					reconnect()
+				}
+				electionCount := len(c.leaders)
+				for _, m := range givenUp {
+					startLostMember(m)
+				}
+				if isElectedBeforeContact {
+					c.runFor(3 * time.Second)
+					c.attestDisks(true)
+					requireCondition(c, "the given-up voters elect a leader", func() bool { return len(c.leaders) > electionCount })
+					reconnect()
+				}
+				c.runFor(3 * time.Second)
+				release(matchNone)
+				c.attestDisks(true)
+				requireNoElection(c)
+				// They keep that knowledge when they start alone.
+				disconnectMembers(c, givenUp, members[1:])
+				for _, m := range givenUp {
+					startLostMember(m)
+				}
+				requireNoElection(c)
+				for _, m := range givenUp {
+					c.loseMember(m)
+				}
+				requireProgress(c, wiped, survivor)
+			})
+		})
+	}
+}
+
 // The second attestation gives up the whole first epoch, of which none of its members knows.
 func TestScenarioSecondLossReusesNoTerm(t *testing.T) {
 	runMembershipScenario(t, 3, func(c *cluster, members []*member) {

@@ -36,6 +36,9 @@ var ignoreIncarnations = edit{
 	"consensus/node.go", "n.mergeIncarnations(from, received.incarnations)", "n.mergeIncarnations(from, nil)",
 }
 
+// ignoreOtherDirectories lets a disk be attested although the peers know of a later run, which a lost log also shows.
+var ignoreOtherDirectories = edit{"consensus/incarnation.go", "isOutdated && n.recovery.IsProbing()", "false"}
+
 // countEmptyDisksAsLosses takes the voters that the reporters know for all voters.
 var countEmptyDisksAsLosses = []edit{
 	{"consensus/rejoin/coverage.go", "var trusted, unverified uint", "var trusted, unverified uint; emptyCount := 0"},
@@ -100,7 +103,7 @@ var randomlyCaughtBugs = []plantedBug{
 		{"bootstrap/report.go", "a.memberFile.update(a.report)", ""},
 	}, "is in a second cluster"},
 	{"attesting a disk without its log", []edit{
-		{"consensus/outdated.go", "rejoin.UnknownVoterCount, true", "rejoin.UnknownVoterCount, false"},
+		{"consensus/outdated.go", "rejoin.UnknownVoterCount, true", "rejoin.UnknownVoterCount, false"}, ignoreOtherDirectories,
 	}, "revision [0-9]+ changed"},
 	{"attesting a disk without its log tail", []edit{
 		{"wal/open.go", " || !active.hasEndMarker", ""},
@@ -143,10 +146,11 @@ var scriptedBugs = []plantedBug{
 		{"bootstrap/memberfile.go", "current.compareTo(f.content.listVersion) < 0", "current.AppliedIndex < f.content.AppliedIndex"},
 	}, "no progress"},
 	{"StartWithoutStorageLosesNoWrite", []edit{{"consensus/storage.go", "config.IsStateDropped && ", ""}}, "put back the directory"},
-	{"RebootedOriginalMachineCannotBeAttested", []edit{
-		{"consensus/incarnation.go", "isOutdated && n.recovery.IsProbing()", "false"},
-	}, "accepts the attestation"},
+	{"RebootedOriginalMachineCannotBeAttested", []edit{ignoreOtherDirectories}, "accepts the attestation"},
 	{"RemovedVotersAndEmptyDiskCannotHideGrowth", countEmptyDisksAsLosses, "was elected and lacks"},
+	{"GivenUpQuorumElectsNoLeader", []edit{
+		{"consensus/epoch.go", "rejoin.GetEpoch(lastTerm) < epoch &&", "false &&"},
+	}, "(lacks a committed write|stopped as removed|both lead term|serves its earlier state|without which the cluster)"},
 	{"GivenUpRemovalStopsNoSurvivor", []edit{{"consensus/epoch.go", "content.RemainingVoterIDs != nil || ", ""}}, "stopped as removed"},
 	{"WithoutSnapshotsDetectsRestoredFiles", []edit{
 		{"wal/origin.go", "> ChangeTimeTolerance", "> time.Hour"},

@@ -20,10 +20,15 @@ The gossip of removed members is dropped.
 of every seed is checked against the synced logs of a majority. My first version missed the planted acknowledgement bug in 3,000 seeds: the member
 compared the leader's probe with its checkpoint and exited first. It needs a probe without entries, as after an eviction from the log cache, which is now a fault.
 
+**A quorum of their own.** A tester then showed that two given-up voters, whose branch had replaced a survivor, learned a term of the new epoch, elected a leader
+in it, and passed every fence. Now the highest committed epoch travels and is stored with the incarnations, and a log without an entry of it neither
+campaigns nor gets a vote. The suggested rule, that only members of the fence may open an epoch, would deadlock after an interrupted attestation.
+Such voters can still serve while no survivor reaches them, and can take over if they return in the moment before the epoch's first commit.
+
 **A regression.** My first fix also cleared the put limit in the reports of cab6a331, which have no epoch. A tester found that an upgraded leader
 then refused all puts in a cluster that had once had an attestation. Those limits now count.
 
 **Cost.** Terms after an attestation have 18 digits. In a cluster that had an attestation under cab6a331, the lag and hashes of members of that release
 are ignored during a rolling upgrade.
 
-**Tests.** `lossBugs` in planted_test.go, `TestScenarioGivenUpRemovalStopsNoSurvivor`, `TestScenarioSecondLossReusesNoTerm`, `TestRulesOfEarlierEpochAreNotPossible`.
+**Tests.** `lossBugs` in planted_test.go, `TestScenarioGivenUpRemovalStopsNoSurvivor`, `TestScenarioGivenUpQuorumElectsNoLeader`, `TestScenarioSecondLossReusesNoTerm`, `TestRulesOfEarlierEpochAreNotPossible`.

@@ -4,21 +4,25 @@ import (
 	"bytes"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 )
 
 const (
 	// incarnationBytes is the size of a member id and its number.
 	incarnationBytes = 8 + 8
-	// earlierNumberID is no member's id. It precedes each of Incarnations.earlierNumbers in the stored encoding.
-	earlierNumberID       = 0
+	// These are no member's ids. They precede Incarnations.epoch, and each of earlierNumbers in the stored encoding.
+	epochID               = 0
+	earlierNumberID       = math.MaxUint64
 	maxEarlierNumberCount = 64
 )
 
-// Incarnations holds the highest known incarnation number of each member. It is not safe for concurrent use.
+// Incarnations holds the highest known incarnation number of each member, and the highest epoch of which any member is
+// known to have applied an entry. It is not safe for concurrent use.
 type Incarnations struct {
 	memberID uint64
 	numbers  map[uint64]incarnation
+	epoch    uint64
 	// earlierNumbers are those that this member has had on this directory since its last active one. Peers can have activated
 	// any of them without its knowledge.
 	earlierNumbers []uint64
@@ -48,6 +52,7 @@ func NewIncarnations(memberID uint64, stored []byte) *Incarnations {
 	var numbers map[uint64]incarnation
 	numbers, i.earlierNumbers = decodeIncarnations(stored)
 	maps.Copy(i.numbers, numbers)
+	i.epoch = DecodeEpoch(stored)
 	i.encodeNumbers()
 	return i
 }
@@ -62,6 +67,26 @@ func (i *Incarnations) GetStoredEncoding() []byte {
 		encoded = appendIncarnation(encoded, earlierNumberID, number)
 	}
 	return encoded
+}
+
+// GetEpoch returns the highest argument of RaiseEpoch, also of earlier processes.
+func (i *Incarnations) GetEpoch() uint64 { return i.epoch }
+
+// RaiseEpoch reports whether epoch is new.
+func (i *Incarnations) RaiseEpoch(epoch uint64) (isChanged bool) {
+	if isChanged = epoch > i.epoch; isChanged {
+		i.epoch = epoch
+		i.encodeNumbers()
+	}
+	return isChanged
+}
+
+// DecodeEpoch returns the epoch in an encoding of Incarnations. Merge ignores it.
+func DecodeEpoch(encoded []byte) uint64 {
+	if len(encoded) < incarnationBytes || binary.LittleEndian.Uint64(encoded) != epochID {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(encoded[8:])
 }
 
 // RaiseOwnNumber starts a new, inactive incarnation, whose number exceeds the last one and lowerBound by increment.
@@ -122,6 +147,9 @@ func (i *Incarnations) Merge(from uint64, encoded []byte, isRemoved func(id uint
 // Earlier releases take that for a further member.
 func (i *Incarnations) encodeNumbers() {
 	i.encoded = make([]byte, 0, len(i.numbers)*incarnationBytes)
+	if i.epoch > 0 {
+		i.encoded = appendIncarnation(i.encoded, epochID, i.epoch)
+	}
 	for _, id := range slices.Sorted(maps.Keys(i.numbers)) {
 		known := i.numbers[id]
 		i.encoded = appendIncarnation(i.encoded, id, known.number)
@@ -142,6 +170,7 @@ func decodeIncarnations(encoded []byte) (decoded map[uint64]incarnation, earlier
 		// An earlier release sorts the two pairs of a member by id. The lower number is the active one.
 		other, isPaired := decoded[^id]
 		switch {
+		case id == epochID:
 		case id == earlierNumberID:
 			earlierNumbers = append(earlierNumbers, number)
 		case !isPaired:

@@ -21,6 +21,9 @@ const (
 // GetEpoch returns the epoch of term. A log whose epoch rises may lack entries that were committed in an earlier one.
 func GetEpoch(term uint64) uint64 { return term >> epochShift }
 
+// GetFirstTerm returns the lowest term of epoch.
+func GetFirstTerm(epoch uint64) uint64 { return epoch << epochShift }
+
 // Obstacle is the reason for which the running members cannot continue without the others. It is empty if they can.
 type Obstacle string
 
@@ -47,7 +50,7 @@ type Loss struct {
 // epochOrigin.
 func (l *Loss) chooseFenceTerm(maxTerm uint64) uint64 {
 	seconds := min(max(0, l.Time.Unix()-epochOrigin), maxClockEpoch)
-	return max(GetEpoch(maxTerm)+1, uint64(seconds)) << epochShift
+	return GetFirstTerm(max(GetEpoch(maxTerm)+1, uint64(seconds)))
 }
 
 // AcceptLoss makes an untrusted member accept the reports of all other members in place of a covering set.
