@@ -141,7 +141,7 @@ type connectionRouter struct {
 	acceptsPlaintext bool
 	grpcInstance     *atomic.Pointer[instance]
 	grpcPrefix       string // Starts a connection for the gRPC server. Empty if the listener serves only HTTP.
-	verifyPeer       func(context.Context, *instance) error
+	verifyPeer       func(context.Context, *instance, []string) error
 	httpQueue        *connectionQueue
 	limit            connectionLimit
 	logger           *slog.Logger
@@ -201,7 +201,7 @@ func (r *connectionRouter) serveGRPCConnection(connection net.Conn) {
 		return
 	}
 	if r.grpcPrefix == forwardingPrefix {
-		if err := r.verifyPeer(addTLSState(context.Background(), connection), current); err != nil {
+		if err := r.verifyPeer(addTLSState(context.Background(), connection), current, nil); err != nil {
 			r.rejectConnection(connection, err)
 			return
 		}
@@ -234,7 +234,7 @@ func serveWithoutInstance(writer http.ResponseWriter, request *http.Request) {
 func (n *node) newPeerHandler(url.URL) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		current := n.peerInstance.Load()
-		if err := n.verifyPeer(request.Context(), current); err != nil {
+		if err := n.verifyPeer(request.Context(), current, transport.GetSenderURLs(request.Header)); err != nil {
 			http.Error(writer, err.Error(), http.StatusForbidden)
 			return
 		}

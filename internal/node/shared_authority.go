@@ -47,8 +47,8 @@ func (n *node) checkSeparateAuthority() error {
 }
 
 // verifyPeer fails if the certificate in the connection context ctx can be a client's. current is the instance that is
-// to serve it, or nil.
-func (n *node) verifyPeer(ctx context.Context, current *instance) error {
+// to serve it, or nil. claimedURLs are the peer URLs that the caller has named as its own.
+func (n *node) verifyPeer(ctx context.Context, current *instance, claimedURLs []string) error {
 	state, _ := ctx.Value(tlsStateKey{}).(*tls.ConnectionState)
 	if state == nil || len(state.PeerCertificates) == 0 || !n.isAuthorityShared() {
 		return nil
@@ -62,7 +62,7 @@ func (n *node) verifyPeer(ctx context.Context, current *instance) error {
 	// Without users a client is root anyway, and a removed member or one of another cluster must get an answer.
 	if current == nil || !current.mayHaveUsers() ||
 		!slices.ContainsFunc(n.config.AdvertisePeerURLs.formatSorted(), newURLMatcher(ownLeaf)) ||
-		n.agent.HasMemberURL(ctx, newURLMatcher(leaf)) {
+		n.agent.HasMemberURL(ctx, newURLMatcher(leaf), claimedURLs) {
 		return nil
 	}
 	return fmt.Errorf("certificate %q is valid for no member's peer URL, so it counts as a client's; if it is a member's, %s",

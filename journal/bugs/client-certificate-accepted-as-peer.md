@@ -39,6 +39,7 @@ The fixtures with one authority now name their peers. In a cluster that already 
 usage for a member's own host still passes, as do all if the members dial with certificates for clients only. A member that was removed
 while it was down is not told so there.
 
-An independent tester then replaced two members while the third was down. That one refuses both, because nobody that it knows can vouch for them, until it gets
-the flags or a current `--initial-cluster` (`TestMemberAcceptsPeerThatWasAddedWhileItWasDown`, an expected failure). Accepting them would let a client lead any member that is cut off.
-A proof by a shared token key would need a user with a password, and was not built.
+An independent tester then replaced two members while the third was down. That one refused both for good, because nobody that it knew could vouch for them.
+Accepting every peer in that state would let a client lead any member that is cut off, and a proof by a token key needs a user with a password. So while no known
+member has a leader, the member fetches the report at the URL that the peer claims, and compares the founding nonces. That also works with peers of cab6a331.
+It is weaker than names: a certificate with the server usage can read the nonces from a member that is starting. `TestMemberAcceptsPeerThatWasAddedWhileItWasDown`.

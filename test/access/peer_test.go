@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -134,18 +135,43 @@ func TestMemberAcceptsPeerThatWasAddedWhileItWasDown(t *testing.T) {
 	require.NoError(t, outdated.Stop())
 	f.root = f.newClient("root", f.GetEndpoints()[1:]...)
 	processtest.WaitUntilSucceeds(t, func() error { return f.PutNewKey(f.Context, f.root) })
-	addedURL := strings.Replace("https://"+processtest.ReserveAddress(t), "127.0.0.1", "127.0.0.2", 1)
-	f.requireSuccess(f.root.MemberAddAsLearner(f.Context, []string{addedURL}))
+	addedAddress := strings.Replace(processtest.ReserveAddress(t), "127.0.0.1", "127.0.0.2", 1)
+	f.requireSuccess(f.root.MemberAddAsLearner(f.Context, []string{"https://" + addedAddress}))
+	memberClient := &http.Client{Transport: &http.Transport{DialTLSContext: f.newPeerDialer(f.Certificates, "127.0.0.1").DialContext}}
+	defer memberClient.CloseIdleConnections()
+	var memberReport string
+	require.Eventually(t, func() bool {
+		memberReport, _ = processtest.FetchURL(memberClient, f.Members[1].PeerURL+bootstrap.Path)
+		return strings.Contains(memberReport, addedAddress)
+	}, clustertest.Timeout, 10*time.Millisecond)
 	f.ApplyToEach((*localcluster.Member).Kill, f.Members[1:]...)
 	require.NoError(t, outdated.Start(unnamedPeersFlag))
 
+	// This server stands for the added member, or for a client that poses as it.
 	files, err := f.Authority.IssueNamedCertificate(t.TempDir(), "added", "127.0.0.2")
 	require.NoError(t, err)
+	var servedReport atomic.Value
+	servedReport.Store(strings.Replace(memberReport, `"foundingNonces":["`, `"foundingNonces":["guess`, 1))
+	server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(writer, servedReport.Load().(string))
+	})}
+	listener, err := net.Listen("tcp", addedAddress)
+	require.NoError(t, err)
+	go func() { _ = server.ServeTLS(listener, files.CertFile, files.KeyFile) }()
+	defer server.Close()
+
 	client := &http.Client{Transport: &http.Transport{DialTLSContext: f.newPeerDialer(files, "127.0.0.2").DialContext}}
 	defer client.CloseIdleConnections()
-	require.Eventually(t, func() bool {
-		_, err := processtest.FetchURL(client, outdated.PeerURL+bootstrap.Path)
-		return strings.Contains(fmt.Sprint(err), "valid for no member's peer URL")
-	}, clustertest.Timeout, 10*time.Millisecond, "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: if no member that it knows runs, a member cannot tell a new peer from a client of the same authority")
+	waitForStatus := func(expectedCode int) {
+		request, err := http.NewRequestWithContext(f.Context, http.MethodGet, outdated.PeerURL+transport.Path, nil)
+		require.NoError(t, err)
+		request.Header.Set("Revstore-Sender-Url", "https://"+addedAddress)
+		require.Eventually(t, func() bool {
+			response, err := client.Do(request)
+			return err == nil && response.Body.Close() == nil && response.StatusCode == expectedCode
+		}, clustertest.Timeout, 10*time.Millisecond, "status %d", expectedCode)
+	}
+	waitForStatus(http.StatusForbidden)
+	servedReport.Store(memberReport)
+	waitForStatus(http.StatusUpgradeRequired) // The transport has received the request.
 }
