@@ -41,7 +41,7 @@ func (a Archive) RequestPurge(ctx context.Context, revision int64) (purgeNumber 
 		return 0, err
 	}
 	for ; ; count++ {
-		err = a.Store.CreateObject(ctx, formatNumberedKey(purgeDirectory, count+1), content)
+		err = objectstore.CreateObjectForOwner(ctx, a.Store, formatNumberedKey(purgeDirectory, count+1), content, manifestDirectory)
 		if !errors.Is(err, fs.ErrExist) {
 			return count + 1, err
 		}

@@ -28,6 +28,8 @@ type layout struct {
 	window *historypb.GetRetentionResponse
 	// servesBranches and endsListsAtGap are set by Source.ServeBranches and Source.EndListsAtGap.
 	servesBranches, endsListsAtGap bool
+	// minListedRevision is the argument of Source.EndListsAtGap.
+	minListedRevision int64
 }
 
 func (l *layout) getNewest() *archive.Period { return l.periods[len(l.periods)-1] }

@@ -95,9 +95,11 @@ func (s *Source) ServeBranches() *Source {
 }
 
 // EndListsAtGap returns a Source that has the history after the last gap, for a caller that reads the earlier one from
-// a Period.
-func (s *Source) EndListsAtGap() *Source {
-	return s.deriveSource(func(current *layout) { current.servesBranches, current.endsListsAtGap = false, true })
+// a Period. A list with a lower bound also omits the changes before minRevision.
+func (s *Source) EndListsAtGap(minRevision int64) *Source {
+	return s.deriveSource(func(current *layout) {
+		current.servesBranches, current.endsListsAtGap, current.minListedRevision = false, true, minRevision
+	})
 }
 
 // Period is a part of the archive that a gap separates from the present.

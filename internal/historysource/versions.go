@@ -60,6 +60,10 @@ type versionPage struct {
 func (c historyClient) ListVersions(
 	ctx context.Context, request *historypb.ListVersionsRequest, options ...grpc.CallOption,
 ) (_ *historypb.ListVersionsResponse, err error) {
+	if minRevision := c.layout.Load().minListedRevision; 0 < request.MinRevision && request.MinRevision < minRevision {
+		request = proto.CloneOf(request)
+		request.MinRevision = minRevision
+	}
 	page := &versionPage{historyClient: c, request: request, response: &historypb.ListVersionsResponse{}}
 	switch {
 	case len(request.Key) == 0:

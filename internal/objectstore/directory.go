@@ -23,6 +23,11 @@ func (d Directory) getPath(key string) string { return filepath.Join(string(d), 
 
 // CreateObject implements Store.
 func (d Directory) CreateObject(_ context.Context, key string, content []byte) error {
+	return d.createObject(key, content, func(*os.File) error { return nil })
+}
+
+// createObject calls prepareFile once the directories of key exist.
+func (d Directory) createObject(key string, content []byte, prepareFile func(*os.File) error) error {
 	path := d.getPath(key)
 	if err := (vfs.OS{}).MakeDirectory(filepath.Dir(path)); err != nil {
 		return err
@@ -32,7 +37,7 @@ func (d Directory) CreateObject(_ context.Context, key string, content []byte) e
 		return err
 	}
 	defer file.Close()
-	if err := d.copyOwner(file.File, key); err != nil {
+	if err := prepareFile(file.File); err != nil {
 		return err
 	}
 	if _, err = file.Write(content); err != nil {

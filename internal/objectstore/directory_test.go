@@ -8,16 +8,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestObjectOfRootGetsOwnerOfDirectory(t *testing.T) {
+func TestOnlyObjectForOwnerChangesOwner(t *testing.T) {
 	const userID = 65534
 	store := Directory(t.TempDir())
-	if os.Chown(string(store), userID, userID) != nil {
+	require.NoError(t, os.Mkdir(store.getPath("manifests"), 0o700))
+	if os.Chown(store.getPath("manifests"), userID, userID) != nil {
 		t.Skip("it needs root")
 	}
-	require.NoError(t, store.CreateObject(t.Context(), "purges/0/1", testContent))
-	for _, key := range []string{"purges", "purges/0", "purges/0/1"} {
+	require.NoError(t, store.CreateObject(t.Context(), "data/1", testContent))
+	require.NoError(t, CreateObjectForOwner(t.Context(), store, "purges/0/1", testContent, "manifests"))
+	for key, expectedID := range map[string]int{
+		"purges": userID, "purges/0": userID, "purges/0/1": userID, "data": os.Geteuid(), "data/1": os.Geteuid(),
+	} {
 		info, err := os.Stat(store.getPath(key))
 		require.NoError(t, err)
-		require.EqualValues(t, userID, info.Sys().(*syscall.Stat_t).Uid, key)
+		require.EqualValues(t, expectedID, info.Sys().(*syscall.Stat_t).Uid, key)
 	}
 }

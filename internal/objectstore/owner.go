@@ -1,39 +1,40 @@
 package objectstore
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
 )
 
-// copyOwner runs only for root. If another user owns the store or one of its entries, it gives that user file, which
-// becomes the object of key, and its directories. They are private, so that user could not read them otherwise.
-func (d Directory) copyOwner(file *os.File, key string) error {
-	if os.Geteuid() != 0 {
-		return nil
+// CreateObjectForOwner is CreateObject for a caller that can be another user than the store's, such as root. In a
+// Directory, whose entries are private, the object and its directories get the owner of the entry referenceKey.
+func CreateObjectForOwner(ctx context.Context, store Store, key string, content []byte, referenceKey string) error {
+	d, isDirectory := store.(Directory)
+	if !isDirectory {
+		return store.CreateObject(ctx, key, content)
 	}
-	entries, err := os.ReadDir(string(d))
+	reference, err := os.Stat(d.getPath(referenceKey))
 	if err != nil {
 		return err
 	}
-	paths := []string{string(d)}
-	for _, entry := range entries {
-		paths = append(paths, d.getPath(entry.Name()))
+	owner := reference.Sys().(*syscall.Stat_t)
+	if int(owner.Uid) == os.Geteuid() {
+		return d.CreateObject(ctx, key, content)
 	}
-	for _, path := range paths {
-		info, err := os.Stat(path)
+	return d.createObject(key, content, func(file *os.File) error {
+		err := file.Chown(int(owner.Uid), int(owner.Gid))
+		for directory := filepath.Dir(key); directory != "."; directory = filepath.Dir(directory) {
+			if err == nil {
+				err = os.Lchown(d.getPath(directory), int(owner.Uid), int(owner.Gid))
+			} else {
+				_ = os.Remove(d.getPath(directory)) // It fails unless the directory is empty.
+			}
+		}
 		if err != nil {
-			continue // The entry has been deleted.
+			return fmt.Errorf("%s belongs to user %d, so run the command as that user: %w", d, owner.Uid, err)
 		}
-		owner := info.Sys().(*syscall.Stat_t)
-		if owner.Uid == 0 {
-			continue
-		}
-		err = file.Chown(int(owner.Uid), int(owner.Gid))
-		for directory := filepath.Dir(key); directory != "." && err == nil; directory = filepath.Dir(directory) {
-			err = os.Lchown(d.getPath(directory), int(owner.Uid), int(owner.Gid))
-		}
-		return err
-	}
-	return nil
+		return nil
+	})
 }

@@ -86,7 +86,7 @@ func (a *app) selectPeriod(revision int64) {
 		return
 	}
 	if a.archive.periods = a.archive.ListPeriodsBeforeGap(revision); len(a.archive.periods) > 0 {
-		a.store.Client = a.archive.EndListsAtGap().Client
+		a.store.Client = a.archive.EndListsAtGap(0).Client
 		a.archive.laterStore = new(*a.store)
 		a.store.SetBackup(a.archive.periods[0].Client, a.archive.periods[0].LastRevision)
 	}
@@ -142,6 +142,8 @@ func (a *app) checkLaterDeletions(ctx context.Context, request kube.Request) err
 			oldestRevision = gapErr.Gap.GetRevision()
 		}
 		oldestRevision = max(oldestRevision, last.LastRevision)
+		// The writes with which a restore has rewound its keys precede that, and are no deletions since the period.
+		a.store.Client = a.archive.EndListsAtGap(oldestRevision + 1).Client
 	}
 	err = checkPlan(a.archive.laterStore, oldestRevision, startTime)
 	for _, period := range slices.Backward(a.archive.periods[1:]) {

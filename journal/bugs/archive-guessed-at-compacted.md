@@ -25,6 +25,8 @@ Names without `Test` are steps of `TestCommandsMatchModel`. It has plain keys, a
 I then took a branch for an ordinary backup, and the model gave wrong restores in 5 of 120 seeds. The planner assumes that a backup is an ancestor of the live state.
 A key that the branch had deleted, and that the cluster had kept, counted as present at the requested revision. One of the five had an ordinary gap, so the
 released code had this bug too. Such a key is now refused (`checkRevivedKeys`), also with `--from-backup`.
+Seeds 414, 426 and 482 then showed the same for the last revision of a revert, and an undelete of what only the restore's own rewind had deleted
+(`TestRewindInBranchKeepsWhatTheClusterDidNotDelete`).
 
 **Rejected.** Refusing every undelete that a later period follows: after two gaps, an old deletion could never be undone. Serving branches to the planner's live
 store: its bounds are sums of revisions, and could fall into one.

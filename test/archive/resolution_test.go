@@ -223,3 +223,24 @@ func TestTimeBeforeFirstOfTwoRestoresIsUnknown(t *testing.T) {
 	f.restoreCluster(1)
 	f.requireRevctlError("restore or recovery is unknown", "get", "/marker", "--at", lostTime)
 }
+
+func TestRewindInBranchKeepsWhatTheClusterDidNotDelete(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
+	f.putValues("/app/kept", "first")
+	restoredTime := formatNow()
+	f.putValues("/app/revoked", "revoked")
+	killArchiver := f.startArchiver()
+	deleteRevision := f.putAndWait("first").Newest.Revision + 1
+	f.deleteKey("/app/kept")
+	f.deleteKey("/app/revoked")
+	sinceTime := formatNow()
+	f.putAndWait("second")
+	killArchiver()
+	f.restoreCluster(1, "--at", restoredTime)
+	f.putValues("/app/kept", "updated")
+
+	f.requireRevctlError("has kept it since its restore", f.withArchive("revert", fmt.Sprint(deleteRevision), "/app/kept", "--yes")...)
+	f.runWithArchive("undelete", "/app/", "--prefix", "--since", sinceTime, "--yes")
+	require.Equal(t, []string{"updated"}, f.listValues("/app/"))
+}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -112,19 +113,35 @@ func (s *Store) CheckBackupRevisions(ctx context.Context, selection kube.Selecti
 	})
 }
 
-// checkRevivedKeys fails for a key that the backup had deleted by the requested revision, and that the cluster has kept
-// because it was restored to an earlier state. The graph would take it for one that existed at that revision.
-func (s *scanner) checkRevivedKeys(ctx context.Context) {
-	revision := s.request.Revision
-	if s.err != nil || s.request.Undelete || s.store.Backup == nil || revision > s.store.backupRevision {
+// checkRevivedKeys fails for a selected key that the backup had deleted by revision, and that the cluster has kept
+// because it was restored to an earlier state. The graph would take it for one that existed at revision.
+func (s *scanner) checkRevivedKeys(ctx context.Context, revision int64) {
+	if s.err != nil || s.request.Undelete || revision == 0 || revision > s.store.backupRevision {
 		return
 	}
+	keys := slices.Sorted(maps.Keys(s.history.SelectedKeys))
+	readKeys := func(revision int64, visit func(index int, version *mvccpb.KeyValue) error) {
+		positions := make([]Position, len(keys))
+		for index, key := range keys {
+			positions[index] = Position{key, revision}
+		}
+		if s.err == nil {
+			s.err = s.store.ReadPositions(ctx, positions, func(_ context.Context, index int, version *mvccpb.KeyValue, err error) error {
+				return cmp.Or(err, visit(index, version))
+			})
+		}
+	}
+	createRevisions := make([]int64, len(keys))
+	readKeys(revision, func(index int, version *mvccpb.KeyValue) error {
+		createRevisions[index] = version.GetCreateRevision()
+		return nil
+	})
 	checkVersion := func(version *mvccpb.KeyValue) error {
 		if version == nil || version.CreateRevision > revision {
 			return nil
 		}
-		source, isRead := s.results[Position{string(version.Key), revision}]
-		if !isRead || source != nil && source.CreateRevision == version.CreateRevision {
+		index, isSelected := slices.BinarySearch(keys, string(version.Key))
+		if !isSelected || createRevisions[index] == version.CreateRevision {
 			return nil
 		}
 		// No plan writes these.
@@ -140,14 +157,7 @@ func (s *scanner) checkRevivedKeys(ctx context.Context) {
 			s.err = cmp.Or(s.err, checkVersion(version.KeyValue))
 		}
 	}
-	var positions []Position
-	for key := range s.history.SelectedKeys {
-		positions = append(positions, s.getLiveVersion(key).Position)
-	}
-	s.err = cmp.Or(s.err, s.store.ReadPositions(ctx, positions,
-		func(_ context.Context, _ int, live *mvccpb.KeyValue, err error) error {
-			return cmp.Or(err, checkVersion(live))
-		}))
+	readKeys(s.history.Revision, func(_ int, live *mvccpb.KeyValue) error { return checkVersion(live) })
 }
 
 type liveVersion struct {

@@ -92,7 +92,8 @@ type read struct {
 func (s *Store) ReadGraph(ctx context.Context, request kube.Request, adapters plan.Adapters) (*graph.Graph, error) {
 	scan := s.newScanner(ctx, request, adapters)
 	scan.readRequestedKeys(ctx)
-	scan.checkRevivedKeys(ctx)
+	scan.checkRevivedKeys(ctx, request.Revision)
+	scan.checkRevivedKeys(ctx, request.LastReverted)
 	related := scan.readRelationsOfLiveObjects(ctx, scan.selectSteps())
 	// Each read can change the base revisions and the selection.
 	listRoots := func() []*graph.Incarnation {
