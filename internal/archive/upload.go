@@ -83,13 +83,26 @@ func (a *archiver) uploadStored(ctx context.Context, sequence int64, stored []by
 // createObject is for a key that only an earlier attempt can have used.
 func (a *archiver) createObject(ctx context.Context, key string, content []byte) (err error) {
 	for range maxUploadAttemptCount {
-		err = a.Store.CreateObject(ctx, key, content)
-		if err == nil || errors.Is(err, fs.ErrExist) {
+		if err = a.Store.CreateObject(ctx, key, content); errors.Is(err, fs.ErrExist) {
+			err = a.confirmObject(ctx, key, content)
+		}
+		if err == nil {
 			a.uploadedBytes.Add(float64(len(content)))
 			return nil
 		}
 	}
 	return err
+}
+
+// confirmObject fails, and deletes the object, unless an earlier attempt has stored all of content.
+func (a *archiver) confirmObject(ctx context.Context, key string, content []byte) error {
+	stored, err := a.Store.ReadObject(ctx, key)
+	if err != nil || bytes.Equal(stored, content) {
+		return err
+	}
+	err = a.reader.wrapError(key, fmt.Errorf("an earlier attempt has stored other content, of %d bytes instead of %d", len(stored), len(content)))
+	a.recordFailure(ctx, "repeating an upload", err)
+	return errors.Join(err, a.Store.DeleteObject(ctx, key))
 }
 
 // fileUploads stores files concurrently, and keeps their order.

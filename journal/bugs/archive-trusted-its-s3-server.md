@@ -16,6 +16,9 @@ Four more, from reading the code:
 - minio-go's chain discarded the error of a credentials file, and continued with the instance role (`TestFailedCredentialSourceIsNotSkipped`).
 - A purge left the `revctl-*.part` files of an archiver that was killed on NFS (`TestPurgeDeletesPartialFiles`).
 
+A second model tester found that the first fix was incomplete: if the server kept half of an upload, the repetition got a 412, which counted as success.
+The archiver now compares that object, and replaces it (`TestPartlyStoredUploadIsReplaced`). A partly stored manifest is only reported, because it can be another archiver's.
+
 **Rejected.** Requiring only an ETag: a static page has one. Requiring the MD5: a bucket with a managed key has other ETags.
 Spooling the backup to a file: that puts unencrypted Secrets on the archiver's disk.
 

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -116,4 +117,29 @@ func TestPurgeDeletesPartialFiles(t *testing.T) {
 	f.startLoad()
 	f.runRevctl(0, "purge", "--all", "--yes", "--archive", f.location)
 	require.NoFileExists(t, path)
+}
+
+// truncatingStore keeps half of each new file or index, and then reports the 412 of a repeated request.
+type truncatingStore struct {
+	objectstore.Store
+	truncatedKeys *sync.Map
+}
+
+func (s truncatingStore) CreateObject(ctx context.Context, key string, content []byte) error {
+	if strings.HasPrefix(key, "data/") || strings.HasPrefix(key, "index/") {
+		if _, isTruncated := s.truncatedKeys.LoadOrStore(key, true); !isTruncated {
+			_ = s.Store.CreateObject(ctx, key, content[:len(content)/2]) // The next call shows the result.
+		}
+	}
+	return s.Store.CreateObject(ctx, key, content)
+}
+
+func TestPartlyStoredUploadIsReplaced(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
+	stopArchiver := f.startArchiverInProcess(f.newArchiverConfig(truncatingStore{f.Store, &sync.Map{}}, time.Hour))
+	f.putAndWait("first")
+	status := f.putAndWait("second")
+	stopArchiver()
+	f.requireAllPoints(status)
 }
