@@ -43,6 +43,8 @@ type Cluster struct {
 	podCounts map[string]int
 	// hasEagerOperator enables deleteEagerly.
 	hasEagerOperator bool
+	// hasGroupLabels gives new objects the label groupLabel.
+	hasGroupLabels bool
 	// hasTimedPass leaves the content of Namespaces to a StalledDeletion.
 	hasTimedPass bool
 	// hasGracefulExits lets the Pods of Jobs exit with 0 while they are terminating.
@@ -168,6 +170,9 @@ func (c *Cluster) createObject(kind *Kind, object Object) *incarnation {
 			batchv1.ControllerUidLabel: uid, "controller-uid": uid, batchv1.JobNameLabel: ref.Name, "job-name": ref.Name,
 		})
 		object.Labels = object.Spec.Template.Labels
+	}
+	if c.hasGroupLabels {
+		object.SetLabels(labels.Merge(object.GetLabels(), getGroupLabels(ref)))
 	}
 	return c.putObject(ref, object, encodeObject(kind, object))
 }

@@ -27,6 +27,7 @@ const (
 	VerbFail      Verb = "exit 1 in"
 	VerbUndelete  Verb = "undelete"
 	VerbRestore   Verb = "restore"
+	VerbRevert    Verb = "revert"
 	VerbUndo      Verb = "undo"
 )
 
@@ -45,11 +46,17 @@ type Command struct {
 	// SourceID is the command before which the revision of a restore, or the --since of an undelete, lies. For
 	// VerbUndo, it is the command to undo.
 	SourceID int
+	// EndID is the first command that a revert of those from SourceID leaves.
+	EndID int
 	// IsNamespaceFlag selects the Namespace Target by -n instead of by name.
 	IsNamespaceFlag bool
 	Prune           bool
 	// CancelsDeletion and OverwritesRecreated are as in Request.
 	CancelsDeletion, OverwritesRecreated bool
+	// SkipsConflicts and Selector are as in Request. Excluded is an optional argument of --exclude.
+	SkipsConflicts bool
+	Selector       string
+	Excluded       Ref
 
 	// Delay follows the command. Then the controllers, scheduled by Seed, make at most MaxWriteCount writes.
 	Delay         time.Duration

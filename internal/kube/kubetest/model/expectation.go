@@ -36,6 +36,8 @@ type intent struct {
 	updates map[*incarnation]Object
 	// newer has the selected live objects that did not exist at the restored revision.
 	newer []*incarnation
+	// changedAgain has the selected live objects whose later change a revert cannot keep.
+	changedAgain []*incarnation
 }
 
 func (r Request) isUndo() bool { return r.FirstWritten != 0 }
@@ -83,7 +85,8 @@ func (c *Cluster) deriveIntent(request Request, recreated map[lineage]Object) *i
 	}
 	for _, item := range filterKind(c.live, StatefulSet) {
 		if intended := n.updates[item]; intended != nil {
-			n.addReplicaClaims(item, *item.object.(*appsv1.StatefulSet).Spec.Replicas, intended, !hasController(item.object))
+			n.addReplicaClaims(item, *item.object.(*appsv1.StatefulSet).Spec.Replicas, intended,
+				!hasController(item.object) && !n.isExcluded(item))
 		}
 	}
 	return n
@@ -165,7 +168,7 @@ func (n *intent) findIncluded(ref Ref) (*incarnation, Object) {
 // isDeclined reports whether --exclude, --include of another object, or --prune omits item.
 func (n *intent) isDeclined(item *incarnation) bool {
 	if included, _ := n.findIncluded(item.Ref); included != nil {
-		return included.lineage != item.lineage
+		return included.lineage != item.lineage || n.isExcluded(item)
 	}
 	// A prune leaves the Jobs of a live CronJob to it, and so does not omit those of a recreated one.
 	isScheduledRun := slices.ContainsFunc(filterKind(n.listOwners(item.getIntactObject(math.MaxInt64)), CronJob),
@@ -179,10 +182,6 @@ func (n *intent) isDeclined(item *incarnation) bool {
 	return n.isExcluded(item) ||
 		n.request.Prune && !isScheduledRun && !isRestoredReplica &&
 			n.byLineage[item.lineage][0].getCreateRevision() > n.request.Revision
-}
-
-func (n *intent) isExcluded(item *incarnation) bool {
-	return slices.Contains(n.request.ExcludedKeys, item.key)
 }
 
 // addExpectation adds e, and the objects that were deleted with its item.
@@ -247,6 +246,7 @@ func (n *intent) addChildren(parent *incarnation, reversed *cause, isRequired bo
 		truth := child.deletion
 		switch original := n.findOriginal(child); {
 		case truth.revertsRevival:
+		case parent.Kind.isContainer() && n.isSelected(parent) && !n.request.matchesSelector(child.Ref):
 		case original.lineage != child.lineage:
 			isRestored := original != getLast(n.byLineage[original.lineage])
 			if (isRestored || !child.hasSameRoots(original)) && !truth.isDirect() {

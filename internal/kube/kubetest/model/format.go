@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	batchv1 "k8s.io/api/batch/v1"
@@ -32,7 +33,7 @@ func (r *Run) String() string {
 	for _, choice := range r.lastPlan.Choices {
 		fmt.Fprintln(&text, "plan: choice", choice.Key, choice.Revisions, choice.Reason)
 	}
-	for _, conflict := range r.lastPlan.Conflicts {
+	for _, conflict := range slices.Concat(r.lastPlan.Conflicts, r.lastPlan.SkippedConflicts) {
 		fmt.Fprintln(&text, "plan: conflict", conflict.Key, conflict.Reason)
 	}
 	if r.Violation != nil {
@@ -67,17 +68,24 @@ func (r Request) String() string {
 	if r.IsUndelete {
 		text = fmt.Sprintf("revctl undelete %s --since %d", target, r.Revision)
 	}
+	if r.isRevert() {
+		text = fmt.Sprintf("revctl revert %s --revision %d-%d", target, r.Revision+1, r.LastReverted)
+	}
 	for _, candidate := range r.Includes {
 		text += fmt.Sprintf(" --include %s@%d", candidate.Key, candidate.Revision)
 	}
 	for _, key := range r.ExcludedKeys {
 		text += " --exclude " + key
 	}
+	if r.Selector != "" {
+		text += " -l " + r.Selector
+	}
 	for _, flag := range []struct {
 		name  string
 		isSet bool
 	}{
 		{" --prune", r.Prune},
+		{" --skip-conflicts", r.SkipsConflicts},
 		{" --repeat-work", r.RepeatWork},
 		{" --keep-outcome", r.KeepOutcome},
 		{" --cancel-deletion", r.CancelsDeletion},

@@ -28,6 +28,11 @@ const (
 	Incident Scenario = "incident"
 	// ConcurrentIncident is Incident with the races of Racing.
 	ConcurrentIncident Scenario = "concurrent-incident"
+	// Filtered and ConcurrentFiltered are the two incident scenarios with --skip-conflicts, --exclude and label selectors.
+	Filtered           Scenario = "filtered"
+	ConcurrentFiltered Scenario = "concurrent-filtered"
+	// Reverted is Sequential with those flags and with reverts of earlier commands.
+	Reverted Scenario = "reverted"
 	// Reproducible is the part of Sequential whose results depend neither on the order of the controllers nor on time
 	// or generated names, in one namespace and without answers. A real control plane must therefore reach the same
 	// states.
@@ -36,14 +41,23 @@ const (
 
 // needsAnswers reports whether the histories have controllers that make deletions ambiguous, and users who answer
 // choices.
-func (s Scenario) needsAnswers() bool { return s == Sequential || s == Racing || s.hasIncidents() }
+func (s Scenario) needsAnswers() bool {
+	return s == Sequential || s == Racing || s == Reverted || s.hasIncidents()
+}
 
-func (s Scenario) hasIncidents() bool { return s == Incident || s == ConcurrentIncident }
+func (s Scenario) hasIncidents() bool {
+	return s == Incident || s == ConcurrentIncident || s == Filtered || s == ConcurrentFiltered
+}
+
+// HasFilters reports whether rewinds get --skip-conflicts, --exclude and label selectors.
+func (s Scenario) HasFilters() bool { return s == Filtered || s == ConcurrentFiltered || s == Reverted }
 
 func (s Scenario) isOrdinary() bool { return s == Ordinary || s == Stuck }
 
 // HasRaces reports whether users act while the controllers do, so that a wrong plan can have a twin.
-func (s Scenario) HasRaces() bool { return s == Racing || s == ConcurrentIncident }
+func (s Scenario) HasRaces() bool {
+	return s == Racing || s == ConcurrentIncident || s == ConcurrentFiltered
+}
 
 func pickElement[T any](random *rand.Rand, elements ...T) T {
 	return elements[random.IntN(len(elements))]
@@ -86,6 +100,10 @@ func RunSeed(scenario Scenario, seed uint64, planner Planner) *Run {
 		return g.Run
 	}
 	for commandCount := 15 + g.random.IntN(44); len(g.Commands) < commandCount && g.Violation == nil && !g.hasCycle; {
+		if scenario == Reverted && g.drawPercent(15) {
+			g.revertCommands()
+			continue
+		}
 		if scenario.hasIncidents() && g.drawPercent(12) {
 			pickElement(g.random, g.cancelDeletion, g.reinstallObject)()
 			continue
@@ -117,6 +135,9 @@ func (g *generator) generateOrdinary() {
 
 // submitRewind repeats a command that has suspended a deletion, as revctl does unless it is interrupted.
 func (g *generator) submitRewind(command Command) {
+	if g.scenario.HasFilters() {
+		g.addFilters(&command)
+	}
 	g.submitCommand(command)
 	if g.lastOutcome == OutcomeSuspended && (g.scenario == Stuck || g.drawPercent(90)) {
 		g.submitCommand(command)
@@ -213,7 +234,7 @@ func (g *generator) pickOwner(dependent Ref) Ref {
 }
 
 func (g *generator) createObject() {
-	ref := Ref{Kind: pickElement(g.random, g.kinds...), Name: pickElement(g.random, "a", "b", "c")}
+	ref := Ref{Kind: pickElement(g.random, g.kinds...), Name: pickElement(g.random, userNames...)}
 	if g.scenario.isOrdinary() {
 		// Operators that compete for one name would replace each other's children.
 		ref.Name += fmt.Sprint(len(g.Commands))
@@ -362,7 +383,9 @@ func (g *generator) revokeAndRewind() {
 func (g *generator) rewindObjects() {
 	if len(g.rewinds) > 0 && g.drawPercent(15) {
 		index := max(0, len(g.rewinds)-pickElement(g.random, 1, 1, 1, 2))
-		g.submitCommand(Command{Verb: VerbUndo, SourceID: g.rewinds[index].commandID})
+		g.submitCommand(Command{
+			Verb: VerbUndo, SourceID: g.rewinds[index].commandID, SkipsConflicts: g.scenario.HasFilters() && g.drawPercent(60),
+		})
 		return
 	}
 	targets := g.cluster.incarnations
@@ -377,7 +400,7 @@ func (g *generator) rewindObjects() {
 	}
 	target := pickElement(g.random, targets...)
 	command := Command{Verb: VerbUndelete, Target: target.Ref}
-	if percentile := g.random.IntN(100); percentile < 20 && target.Namespace != "" {
+	if percentile := g.random.IntN(100); (percentile < 20 || percentile > 60 && g.scenario.HasFilters()) && target.Namespace != "" {
 		command.Target, command.IsNamespaceFlag = Ref{Kind: Namespace, Name: target.Namespace}, true
 	} else if percentile < 30 && !target.Kind.isContainer() {
 		command.Target.Name = ""

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 )
 
@@ -58,13 +59,17 @@ type decodedWrite struct {
 type judgment struct {
 	*Run
 	*intent
-	plan   Plan
-	writes []decodedWrite
+	// command is the request as given. That of intent also excludes the skipped conflicts.
+	command Request
+	plan    Plan
+	writes  []decodedWrite
 	// cause is that of the plan's deletions.
 	cause *cause
 	// canceled are the terminating objects that the plan keeps.
 	canceled     []*incarnation
 	hasOverwrite bool
+	// stableItems are the objects that no deletion was about to reach before the plan.
+	stableItems []*incarnation
 }
 
 // IsRefused reports whether the plan must not be applied.
@@ -77,7 +82,10 @@ func (r *Run) judgePlan(request Request, plan Plan) Outcome {
 		r.checkRefusal(c.deriveIntent(request, nil), plan)
 		return OutcomeConflict
 	}
-	j, recreated := &judgment{Run: r, plan: plan, cause: &cause{c.getRevision()}}, map[lineage]Object{}
+	if len(plan.SkippedConflicts) > 0 {
+		r.checkRefusal(c.deriveIntent(request, nil), Plan{Conflicts: plan.SkippedConflicts})
+	}
+	j, recreated := &judgment{Run: r, plan: plan, command: request, cause: &cause{c.getRevision()}}, map[lineage]Object{}
 	for _, write := range plan.Writes {
 		decoded, err := decodeWrite(write)
 		if err != nil {
@@ -92,9 +100,13 @@ func (r *Run) judgePlan(request Request, plan Plan) Outcome {
 		}
 		j.writes = append(j.writes, decoded)
 	}
-	j.intent = c.deriveIntent(request, recreated)
+	j.intent = c.deriveIntent(excludeConflicts(request, plan), recreated)
+	j.stableItems = filterSlice(c.live, func(item *incarnation) bool {
+		volume, isVolume := item.object.(*corev1.PersistentVolume)
+		return c.isStable(item) && (!isVolume || c.isStable(c.byUID[volume.Spec.ClaimRef.UID]))
+	})
 	for _, runStep := range []func(){
-		j.checkWrites, j.checkOmissions, j.applyWrites, j.checkReferences, j.checkCanceledReferences,
+		j.checkLaterChanges, j.checkWrites, j.checkOmissions, j.applyWrites, j.checkReferences, j.checkCanceledReferences,
 		j.checkRepetition, j.waiveResults, j.checkSurvival, j.checkWork, j.checkListing,
 	} {
 		if r.Violation == nil {
@@ -107,6 +119,8 @@ func (r *Run) judgePlan(request Request, plan Plan) Outcome {
 		return OutcomeCanceled
 	case j.hasOverwrite:
 		return OutcomeOverwritten
+	case len(plan.SkippedConflicts) > 0:
+		return OutcomePartial
 	}
 	return OutcomeRight
 }
@@ -239,7 +253,8 @@ func (j *judgment) findRestoredVersion(item *incarnation) Object {
 
 func (j *judgment) checkOmissions() {
 	for _, e := range j.expectations {
-		if j.mustRecreate(e) && j.recreated[e.item.lineage] == nil && !j.isOverwritten(e) {
+		if j.mustRecreate(e) && j.recreated[e.item.lineage] == nil && !j.isOverwritten(e) &&
+			!j.leavesNameToHolder(e.item) {
 			kind := fmt.Sprint("omission of an object that the ", e.item.deletion.actor, " deleted")
 			if j.getFinalObject(e.item.Ref) != nil {
 				kind = "omission of an object whose name another has"
@@ -400,9 +415,9 @@ func (j *judgment) checkRepetition() {
 	if len(j.writes) == 0 {
 		return
 	}
-	if plan, err := j.planner(j.history, j.request, j.now); err != nil {
+	if plan, err := j.planner(j.history, j.command, j.now); err != nil {
 		j.reportViolation(Idempotence, "planner error", "%v", err)
-	} else if !plan.IsRefused() {
+	} else if !plan.IsRefused() && !j.writesSkippedConflict(plan) {
 		for _, write := range plan.Writes {
 			// What a cancellation has left absent counts as deleted directly from then on.
 			if len(j.canceled) == 0 || !slices.Contains(j.plan.OmittedKeys, write.Key) {
@@ -422,6 +437,7 @@ func (j *judgment) checkListing() {
 				child == getLast(j.byRef[child.Ref]) && !child.isLive() &&
 				child.removalRevision <= j.cause.baseRevision &&
 				child.deletion.revision > j.request.Revision && !j.isDeclined(child) &&
+				(!earlier.Kind.isContainer() || j.request.matchesSelector(child.Ref)) &&
 				(!j.request.Prune || !j.isNewer(child)) && !slices.Contains(j.plan.OmittedKeys, child.key) {
 				j.reportViolation(NoOmission, "deleted child is not listed", "%s of %s", child, item)
 			}

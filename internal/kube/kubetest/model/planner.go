@@ -40,8 +40,11 @@ type Request struct {
 	// KeptFields are the arguments of --keep, and HelmRelease that of --helm-release in MainNamespace.
 	KeptFields  []string
 	HelmRelease string
+	// SkipsConflicts is --skip-conflicts. Selector is the argument of -l, and has one term.
+	SkipsConflicts bool
+	Selector       string
 
-	// The remaining fields answer choices.
+	// The remaining fields answer choices. An excluded key that ends with a slash is a prefix.
 	Includes                []Candidate
 	ExcludedKeys            []string
 	RepeatWork, KeepOutcome bool
@@ -62,6 +65,8 @@ type Plan struct {
 	Suspensions []Write
 	Choices     []Choice
 	Conflicts   []Conflict
+	// SkippedConflicts replace Conflicts if --skip-conflicts lets the plan write.
+	SkippedConflicts []Conflict
 	// OmittedKeys are the deleted objects that the plan lists but does not recreate.
 	OmittedKeys []string
 }

@@ -11,7 +11,8 @@ import (
 func (r *Run) checkRefusal(n *intent, plan Plan) {
 	// A claim that a Pod still uses can keep a deletion from finishing.
 	isSettled := r.isIdle && len(filterSlice(n.live, (*incarnation).isIntact)) == len(n.live)
-	isExpiredJob := len(n.expectations) > 0 && n.isFinishedWork(n.expectations[0])
+	isExpiredJob := len(n.expectations) > 0 && n.isFinishedWork(n.expectations[0]) && len(plan.Choices) == 0 &&
+		len(plan.Conflicts) == 1 && plan.Conflicts[0].Key == n.expectations[0].item.key
 	if r.scenario == Ordinary && isSettled && !isExpiredJob {
 		r.reportViolation(NoNeedlessRefusal, "refusal of an ordinary undelete", "%s", fmt.Sprint(plan.Choices, plan.Conflicts))
 	}
@@ -23,7 +24,8 @@ func (r *Run) checkRefusal(n *intent, plan Plan) {
 		r.reportViolation(NoNeedlessRefusal, "refusal of an ordinary cancellation", "%s",
 			fmt.Sprint(plan.Choices, plan.Conflicts))
 	}
-	if !isSettled {
+	// RunRevertSeed checks the conflicts of reverts.
+	if !isSettled || n.request.isRevert() {
 		return
 	}
 	if unjustified := n.listUnjustifiedConflicts(plan); len(unjustified) > 0 {
@@ -72,23 +74,30 @@ func (n *intent) needsObject(ref, other Ref) bool {
 	})
 }
 
+// staysAbsent reports whether container is absent or terminating, and the request need not change that.
+func (n *intent) staysAbsent(container Ref) bool {
+	return !n.findLive(container).isIntact() &&
+		!slices.ContainsFunc(n.expectations, func(e *expectation) bool { return e.item.Ref == container && e.isRequired })
+}
+
 // hasObstacle reports whether the state of the cluster can justify a conflict of ref.
 func (n *intent) hasObstacle(ref Ref) bool {
 	for _, e := range filterSlice(n.expectations, func(e *expectation) bool { return e.item.Ref == ref }) {
 		item := e.item
-		lacksContainer := slices.ContainsFunc(item.containerRefs, func(container Ref) bool {
-			return !n.findLive(container).isIntact() &&
-				!slices.ContainsFunc(n.expectations, func(e *expectation) bool { return e.item.Ref == container && e.isRequired })
-		})
+		lacksContainer := slices.ContainsFunc(item.containerRefs, n.staysAbsent)
 		if item.Kind == StatefulSet && n.condemnsOrphans(item.Ref, e.intended) {
 			return true
 		}
 		isNamed := item.key == n.request.Key
 		if lacksContainer || n.findLive(item.Ref) != nil && !n.isCancelable(item) && !n.canOverwrite(e) ||
-			undoesBinding(e.intended, item.object) ||
+			undoesBinding(e.intended, item.object) || n.needsExcludedObject(item) ||
 			item.Kind == Volume && n.hasLostStorage(e) || isNamed && !n.mustRecreate(e) {
 			return true
 		}
+	}
+	// With --skip-conflicts, a candidate of a choice that could not be written is a conflict too.
+	if n.request.SkipsConflicts && ref.Kind.isData() && slices.ContainsFunc(ref.listContainers(), n.staysAbsent) {
+		return true
 	}
 	return slices.ContainsFunc(n.byRef[ref], func(item *incarnation) bool {
 		return n.isWrittenSinceRestore(item) || item.isLive() && n.isObstacle(item)
@@ -140,6 +149,6 @@ func (n *intent) isObstacle(item *incarnation) bool {
 // isDispensable reports whether a prune may delete the live object item, or let the garbage collector delete it.
 func (n *intent) isDispensable(item *incarnation) bool {
 	isRebuilt := hasController(item.object) && !item.Kind.isData() && !hasFinalizer(item.object, CleanupFinalizer)
-	isPruned := slices.Contains(n.newer, item) && !n.isExcluded(item) && !needsAPIServerDeletion(item)
-	return n.findSource(item.Ref) == nil && !n.isWrittenSinceRestore(item) && (isRebuilt || isPruned)
+	isPruned := slices.Contains(n.newer, item) && !needsAPIServerDeletion(item)
+	return n.findSource(item.Ref) == nil && !n.isWrittenSinceRestore(item) && !n.isProtected(item) && (isRebuilt || isPruned)
 }

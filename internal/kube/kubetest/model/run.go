@@ -26,7 +26,9 @@ const (
 	// OutcomeCanceled and OutcomeOverwritten are right plans that keep a terminating object, or overwrite a holder.
 	OutcomeCanceled    Outcome = "canceled"
 	OutcomeOverwritten Outcome = "overwritten"
-	OutcomeWrong       Outcome = "wrong"
+	// OutcomePartial is a right plan that has skipped conflicts.
+	OutcomePartial Outcome = "partial"
+	OutcomeWrong   Outcome = "wrong"
 )
 
 // Run is the execution of a history.
@@ -62,6 +64,7 @@ type appliedRewind struct {
 func NewRun(scenario Scenario, planner Planner) *Run {
 	cluster := NewCluster()
 	cluster.hasEagerOperator, cluster.hasGracefulExits = scenario.needsAnswers(), scenario.needsAnswers()
+	cluster.hasGroupLabels = scenario.HasFilters()
 	return &Run{
 		OutcomeCounts: map[Outcome]int{}, scenario: scenario, planner: planner, cluster: cluster,
 		baseRevisions: map[int]int64{}, requests: map[int]Request{}, isIdle: true, repeatedWork: map[lineage]bool{},
@@ -106,18 +109,26 @@ func (r *Run) buildRequest(command Command) (request Request, isRewind bool) {
 			return Request{}, false
 		}
 		first, last := r.rewinds[index].firstWritten, r.rewinds[index].lastWritten
-		return Request{Revision: first - 1, Prune: true, FirstWritten: first, LastWritten: last}, true
+		return Request{Revision: first - 1, Prune: true, FirstWritten: first, LastWritten: last, SkipsConflicts: command.SkipsConflicts}, true
 	}
-	if command.Verb != VerbUndelete && command.Verb != VerbRestore {
+	if command.Verb != VerbUndelete && command.Verb != VerbRestore && command.Verb != VerbRevert {
 		return Request{}, false
 	}
 	request = Request{IsUndelete: command.Verb == VerbUndelete, Prune: command.Prune}
 	request.CancelsDeletion, request.OverwritesRecreated = command.CancelsDeletion, command.OverwritesRecreated
+	request.SkipsConflicts, request.Selector = command.SkipsConflicts, command.Selector
+	if command.Excluded.Kind != nil {
+		request.ExcludedKeys = []string{command.Excluded.GetKey()}
+	}
 	if command.SourceID > 0 {
-		source := slices.IndexFunc(r.Commands, func(source Command) bool { return source.ID >= command.SourceID })
-		request.Revision = r.baseRevisions[r.Commands[source].ID]
+		request.Revision = r.findBaseRevision(command.SourceID)
 		if !request.IsUndelete {
 			request.Revision = r.cluster.skipCanceledDeletions(request.Revision)
+		}
+	}
+	if command.Verb == VerbRevert {
+		if request.LastReverted = r.findBaseRevision(command.EndID); request.LastReverted == request.Revision {
+			return Request{}, false
 		}
 	}
 	switch {
@@ -131,6 +142,12 @@ func (r *Run) buildRequest(command Command) (request Request, isRewind bool) {
 	return request, true
 }
 
+// findBaseRevision returns the revision before the first command whose ID is at least commandID.
+func (r *Run) findBaseRevision(commandID int) int64 {
+	index := slices.IndexFunc(r.Commands, func(command Command) bool { return command.ID >= commandID })
+	return r.baseRevisions[r.Commands[index].ID]
+}
+
 func (r *Run) executeRewind(commandID int, request Request) Outcome {
 	c := r.cluster
 	recordedRequest, isReplay := r.requests[commandID]
@@ -140,7 +157,8 @@ func (r *Run) executeRewind(commandID int, request Request) Outcome {
 	plan, err := r.planner(c.history, request, c.now)
 	roundCount := 0
 	for ; err == nil && !isReplay && r.scenario.needsAnswers() && roundCount < maxAnswerRounds; roundCount++ {
-		if len(plan.Choices) == 0 || len(plan.Conflicts) > 0 || !r.answerChoices(&request, plan.Choices) {
+		if len(plan.Choices) == 0 || len(plan.Conflicts) > 0 && !request.SkipsConflicts ||
+			!r.answerChoices(&request, plan.Choices) {
 			break
 		}
 		plan, err = r.planner(c.history, request, c.now)

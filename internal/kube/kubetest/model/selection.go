@@ -21,9 +21,13 @@ func (n *intent) addRemainingChildren(live, earlier *incarnation) {
 
 func (n *intent) isSelected(item *incarnation) bool {
 	switch request := n.request; {
+	case !request.matchesSelector(item.Ref),
+		request.isRevert() && !n.isWrittenIn(item.key, request.Revision+1, request.LastReverted):
+		return false
+	case request.Selector != "" && !request.hasNegativeSelector() && request.Namespace != "" && item.Kind == Tenant:
+		return true
 	case request.isUndo():
-		return slices.ContainsFunc(n.history[request.FirstWritten-FirstRevision:request.LastWritten-FirstRevision+1],
-			func(version Version) bool { return version.Key == item.key })
+		return n.isWrittenIn(item.key, request.FirstWritten, request.LastWritten)
 	case request.Namespace != "":
 		return item.Namespace == request.Namespace || item.Ref == Ref{Kind: Namespace, Name: request.Namespace}
 	case request.Prefix != "":
@@ -42,6 +46,9 @@ func isInContainer(item *incarnation, containerKey string) bool {
 // selectName applies rules 1 and 2 to a selected name, whose last incarnation is last.
 func (n *intent) selectName(last *incarnation) (roots []expectation) {
 	revision := n.request.Revision
+	if n.request.isRevert() {
+		return n.selectRevertedName(last)
+	}
 	if n.request.IsUndelete {
 		if n.isCancelable(last) && last.deletion.revision > revision && n.findOriginal(last) == last {
 			root := newExpectation(last, last.deletion.getLastCause(), true)

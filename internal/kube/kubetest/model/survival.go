@@ -20,6 +20,9 @@ func (j *judgment) checkSurvival() {
 	})
 	j.runControllers(unlimitedWrites)
 	for _, item := range items {
+		if !item.isIntact() && j.isUnlistedDeletion(item) {
+			j.reportViolation(Survival, "the writes cause a deletion that the plan does not list", "%s", item)
+		}
 		if item.isIntact() || j.isRoutineDeletion(item) {
 			continue
 		}
@@ -45,6 +48,26 @@ func (j *judgment) checkSurvival() {
 	}
 }
 
+// isUnlistedDeletion reports whether a controller has deleted item because of the plan's writes, although no controller
+// rebuilds it, or the request excludes it.
+func (j *judgment) isUnlistedDeletion(item *incarnation) bool {
+	if !slices.Contains(j.stableItems, item) {
+		return false
+	}
+	needsListing := item.Kind.isData() || !hasController(item.getIntactObject(j.cause.baseRevision))
+	if slices.Contains(item.deletion.causes, j.cause) {
+		return needsListing || j.isProtected(item)
+	}
+	// Idle controllers react only to the writes and to the time, which lets Jobs expire. A workload can adopt a Pod, and
+	// then find it surplus.
+	isSurplusPod := item.Kind == Pod && item.deletion.isDirect() && hasController(item.object)
+	return j.isIdle && needsListing && !followsJobExpiry(item) && !isSurplusPod
+}
+
+func followsJobExpiry(item *incarnation) bool {
+	return item.Kind == Job && item.deletion.isDirect() || slices.ContainsFunc(item.deletion.triggers, followsJobExpiry)
+}
+
 // isRoutineDeletion reports whether item, or its owner, was deleted as a surplus Pod or a finished Job, or for a reason
 // that no plan can foresee: by an unrelated finalizer, or after an operator with a stale cache adopted it for a deleted
 // owner.
@@ -62,7 +85,9 @@ func (j *judgment) isRoutineDeletion(item *incarnation) bool {
 	})
 	if volume, isVolume := item.object.(*corev1.PersistentVolume); isVolume && item.deletion.isDirect() {
 		claim := j.byUID[volume.Spec.ClaimRef.UID]
-		return !claim.isIntact() && claim.deletion.revision > j.cause.baseRevision && j.isRoutineDeletion(claim)
+		// The scale-down that gives a claim to its Pod is visible before the plan.
+		return !claim.isIntact() && claim.deletion.revision > j.cause.baseRevision && j.isRoutineDeletion(claim) &&
+			len(filterKind(claim.deletion.triggers, Pod)) == 0
 	}
 	finalized := item.deletion.finalized
 	isUnrelated := finalized != nil && !slices.Contains(finalized.deletion.causes, j.cause) &&

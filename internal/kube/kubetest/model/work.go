@@ -39,7 +39,7 @@ func (n *intent) isFinishedWork(e *expectation) bool {
 		successes := filterSlice(n.listWorkPods(e.item), func(pod *incarnation) bool {
 			// The restore that recreated the Job has decided about the Pods that had exited with 0 while terminating.
 			isDecided := pod.isDeletedAt(e.item.getCreateRevision()) &&
-				(pod.result == podSucceededLate || pod.result == podAborted)
+				(pod.result == podSucceededLate || pod.result == podAborted && pod.hasWaivedResult)
 			return pod.result == podSucceeded || isDecided
 		})
 		hasCompleted := findCondition(e.item.object, batchv1.JobComplete) != nil &&

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"k8s.io/apimachinery/pkg/labels"
+
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
@@ -25,8 +27,12 @@ func PlanRewind(history []model.Version, request model.Request, now time.Time) (
 			err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
 		}
 	}()
+	converted, err := convertRequest(history, request)
+	if err != nil {
+		return result, err
+	}
 	ctx, store := context.Background(), scan.NewStore(newHistoryClient(history), kube.DefaultPrefix)
-	plan, err := apply.PlanRestore(ctx, store, convertRequest(history, request), func() time.Time { return now })
+	plan, err := apply.PlanRestore(ctx, store, converted, func() time.Time { return now })
 	if errors.Is(err, apply.ErrNoObjects) {
 		return result, nil
 	} else if err != nil {
@@ -45,7 +51,10 @@ func PlanRewind(history []model.Version, request model.Request, now time.Time) (
 			})
 		}
 	}
-	if len(result.Choices)+len(result.Conflicts) > 0 {
+	if request.SkipsConflicts && len(result.Choices) == 0 && len(plan.ListSteps(kube.Action.IsWrite)) > 0 {
+		result.Conflicts, result.SkippedConflicts = nil, result.Conflicts
+	}
+	if result.IsRefused() {
 		return result, nil
 	}
 	suspensions, err := plan.ListSuspensionWrites(ctx)
@@ -68,12 +77,14 @@ func convertWrites(writes []*historypb.RestoreWrite) (converted []model.Write) {
 }
 
 // convertRequest builds the request that revctl builds from the same command line.
-func convertRequest(history []model.Version, request model.Request) kube.Request {
+func convertRequest(history []model.Version, request model.Request) (kube.Request, error) {
+	requirements, err := labels.ParseToRequirements(request.Selector)
 	converted := kube.Request{
 		Undelete: request.IsUndelete, Revision: request.Revision, Prune: request.Prune, RepeatWork: request.RepeatWork,
 		KeepOutcome: request.KeepOutcome, Includes: map[string]int64{},
 		CancelDeletion: request.CancelsDeletion, OverwriteRecreated: request.OverwritesRecreated,
-		Filter: kube.Filter{ExcludedKeys: request.ExcludedKeys},
+		SkipConflicts: request.SkipsConflicts,
+		Filter:        kube.Filter{ExcludedKeys: request.ExcludedKeys, Labels: requirements},
 	}
 	for _, candidate := range request.Includes {
 		converted.Includes[candidate.Key] = candidate.Revision
@@ -93,6 +104,7 @@ func convertRequest(history []model.Version, request model.Request) kube.Request
 		converted.Selection.Keys = client.SelectKey(request.Key)
 	case request.Namespace != "":
 		converted.Selection = kube.SelectNamespace(kube.DefaultPrefix+"/", request.Namespace)
+		converted.Selection.WithClusterScoped = converted.Filter.HasPositiveLabelTerm()
 	default:
 		converted.Selection.Keys = client.SelectPrefix(request.Prefix)
 	}
@@ -103,5 +115,5 @@ func convertRequest(history []model.Version, request model.Request) kube.Request
 			converted.Filter.OnlyKeys[key], converted.Filter.RestoreRevisions[key] = true, revision
 		}
 	}
-	return converted
+	return converted, err
 }
