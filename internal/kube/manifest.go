@@ -48,11 +48,21 @@ func (o *Object) BuildManifest(ref Ref) (map[string]any, error) {
 	return content, nil
 }
 
-// HasEqualManifest reports whether two objects at ref have the same result of BuildManifest.
-func HasEqualManifest(ref Ref, first, second *Object) bool {
-	firstManifest, firstErr := first.BuildManifest(ref)
-	secondManifest, secondErr := second.BuildManifest(ref)
-	return firstErr == nil && secondErr == nil && reflect.DeepEqual(firstManifest, secondManifest)
+// HasEqualJobManifest reports whether two Jobs at ref have the same result of BuildManifest.
+func HasEqualJobManifest(ref Ref, first, second *Object) bool {
+	var manifests [2]map[string]any
+	for index, job := range []*Object{first, second} {
+		manifest, err := job.BuildManifest(ref)
+		if err != nil {
+			return false
+		}
+		// The first update of a Job without labels stores those of its template as their default.
+		if metadata := getNestedMap(manifest, "metadata"); metadata["labels"] == nil {
+			metadata["labels"] = getNestedMap(manifest, "spec", "template", "metadata")["labels"]
+		}
+		manifests[index] = manifest
+	}
+	return reflect.DeepEqual(manifests[0], manifests[1])
 }
 
 // IsDefaultManifest reports whether manifest, a result of BuildManifest, is what a controller creates in each

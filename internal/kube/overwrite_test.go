@@ -171,3 +171,19 @@ func TestOverwriteByDataChangedInCascadeIsChoice(t *testing.T) {
 	require.NoError(t, f.applyPlan(f.makePlan(keys, request)))
 	require.Equal(t, secret.Data, readObject[*corev1.Secret](f, laterSecretKey).Data)
 }
+
+func TestJobThatWasRecreatedThroughAPIIsUnchanged(t *testing.T) {
+	const key = "/registry/jobs/shop/report"
+	f := startFixture(t)
+	job := &batchv1.Job{ObjectMeta: kubetest.NewMetadata("report")}
+	job.Spec.Template.Labels = map[string]string{"job-name": "report", "controller-uid": "uid-report"}
+	request := kube.Request{Revision: f.putObject(key, job), ThroughAPI: true}
+	f.deletePrefix(key)
+	job.UID, job.Spec.Template.Labels["controller-uid"] = "other", "other"
+	job.Labels = job.Spec.Template.Labels
+	f.putObject(key, job)
+	requireDecision(t, f.makePlan(client.SelectKey(key), request), kube.ActionUnchanged, "")
+	job.Spec.Parallelism = new(int32(2))
+	f.putObject(key, job)
+	requireDecision(t, f.makePlan(client.SelectKey(key), request), kube.ActionConflict, "another object")
+}

@@ -8,6 +8,10 @@ Found by independent model testers (row RW7, and a later find).
 | An object in an API version that is not served got "could not find the requested resource" | The URL had the stored version | Discovery gives a served one for a deletion, and for a custom resource without a conversion webhook. Any other write is refused with its cause and the revctl command |
 | A `--keep` that matched nothing was accepted if the plan only deleted | Only updates counted | Deletions count too |
 
+## Wrong guess
+
+Equal manifests did not suffice: 4 of 30 runs of the new test failed. A Job without labels gets those of its template only in its first update, so the comparison applies that default.
+
 ## Cost
 
 The plugin makes a few discovery requests for each written resource outside the core group. It still cannot write a ResourceClaim on Kubernetes 1.34, or recognize an object that admission has changed.

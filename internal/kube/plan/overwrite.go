@@ -22,7 +22,7 @@ func (s *Step) hasContentOf(holder *kube.Entry) bool {
 	}
 	object, err := kube.ReplaceIdentity(s.Key, s.Source.Object, holder.Object)
 	if err == nil && object.IsJob() {
-		return kube.HasEqualManifest(s.Ref, object, holder.Object) // A Job is created from its manifest.
+		return kube.HasEqualJobManifest(s.Ref, object, holder.Object) // A Job is created from its manifest.
 	}
 	return err == nil && kube.NewEntry(s.Source.KeyValue, object, nil).IsEquivalent(holder)
 }
