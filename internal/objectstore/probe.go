@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,11 +18,14 @@ const (
 var ErrUnsafeServer = errors.New("an archive is not safe on this server; upgrade it, or use a directory")
 
 // CheckWrites fails with ErrUnsafeServer unless store refuses the second creation of a key, and lists new objects at
-// once and in order. It leaves its objects, because another process may be checking them.
+// once and in order. It leaves the objects with fixed keys, because another process may be checking them.
 func CheckWrites(ctx context.Context, store Store) error {
 	var keys []string
-	for _, name := range "314052" {
-		keys = append(keys, probeDirectory+"/"+string(name))
+	// Only a new key shows a list that is late.
+	newName := "9-" + rand.Text()
+	defer store.DeleteObject(ctx, probeDirectory+"/"+newName) //nolint:errcheck // A remaining object is harmless.
+	for _, name := range []string{"3", "1", "4", "0", "5", "2", newName} {
+		keys = append(keys, probeDirectory+"/"+name)
 		if err := store.CreateObject(ctx, keys[len(keys)-1], []byte(probeContent)); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}

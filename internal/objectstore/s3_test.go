@@ -220,6 +220,19 @@ func TestListIsCompleteOrRefused(t *testing.T) {
 	require.ErrorIs(t, CheckWrites(t.Context(), b), ErrUnsafeServer)
 }
 
+func TestLateListIsRefusedAtEachStart(t *testing.T) {
+	b := startFaultyBucket(t)
+	require.NoError(t, CheckWrites(t.Context(), b))
+	oldKeys, err := listKeys(t, b, probeDirectory)
+	require.NoError(t, err)
+	b.injectFault(storetest.NewListEditor(func(entries [][]byte) [][]byte {
+		return slices.DeleteFunc(entries, func(entry []byte) bool {
+			return !slices.ContainsFunc(oldKeys, func(key string) bool { return bytes.Contains(entry, []byte(key+"<")) })
+		})
+	}), 1<<30)
+	require.ErrorIs(t, CheckWrites(t.Context(), b), ErrUnsafeServer)
+}
+
 func TestFailedCredentialSourceIsNotSkipped(t *testing.T) {
 	const defaultProfile = "[default]\naws_access_key_id=file\naws_secret_access_key=secret\n"
 	for name, testCase := range map[string]struct {

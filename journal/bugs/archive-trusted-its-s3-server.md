@@ -18,6 +18,7 @@ Four more, from reading the code:
 
 A second model tester found that the first fix was incomplete: if the server kept half of an upload, the repetition got a 412, which counted as success.
 The archiver now compares that object, and replaces it (`TestPartlyStoredUploadIsReplaced`). A partly stored manifest is only reported, because it can be another archiver's.
+It also showed that a server with late lists passed at the second start, since the probe had only fixed keys. It now has a new one too (`TestLateListIsRefusedAtEachStart`).
 
 **Rejected.** Requiring only an ETag: a static page has one. Requiring the MD5: a bucket with a managed key has other ETags.
 Spooling the backup to a file: that puts unencrypted Secrets on the archiver's disk.

@@ -183,7 +183,10 @@ type keepingStore struct {
 	stopArchiver context.CancelFunc
 }
 
-func (s keepingStore) DeleteObject(context.Context, string) error {
+func (s keepingStore) DeleteObject(ctx context.Context, key string) error {
+	if strings.HasPrefix(key, "probes/") {
+		return s.Store.DeleteObject(ctx, key)
+	}
 	s.stopArchiver()
 	return errInjected
 }
