@@ -46,6 +46,9 @@ func (a *Agent) RecordStop(ctx context.Context, isRemoved bool) (shouldReopen bo
 		if err != nil && !errors.As(err, new(RejectionError)) {
 			return false, err
 		}
+		if successor == a.directory.record.Identity {
+			return true, nil
+		}
 	}
 	if successor == nil {
 		return isInterrupted, nil
@@ -103,14 +106,17 @@ func (a *Agent) findSuccessor(replies []reply) (*Identity, error) {
 }
 
 // findSuccessorOfRemoved is findSuccessor, but needs only a majority of the voters for a rejection: an addition that none
-// of them has in its log was not committed.
+// of them has in its log was not committed. It returns the stored identity if a later epoch may have given up the removal.
 func (a *Agent) findSuccessorOfRemoved(replies []reply) (*Identity, error) {
 	successor, err := a.findSuccessor(replies)
 	replies = selectClusterReplies(replies, a.directory.record.Identity.Cluster.ID)
 	if err == nil || len(replies) == 0 {
 		return successor, err
 	}
-	members, _ := a.selectMemberList(replies)
+	members, version := a.selectMemberList(replies)
+	if current := a.directory.record.Identity; version.AppliedEpoch > 0 && findMember(members, a.config.Self.URLs).GetID() == current.MemberID {
+		return current, nil
+	}
 	majorityMargin := 0
 	for _, member := range members {
 		hasAnswered := slices.ContainsFunc(replies, func(r reply) bool {

@@ -71,6 +71,10 @@ func (n *Node) isAcknowledgementGivenUp(response *raftpb.Message) bool {
 // or a voter that it does not know.
 func (n *Node) isMessageGivenUp(from uint64, received *message) bool {
 	epoch := n.applied.getEpoch()
+	if received.control.RemainingVoterIDs != nil {
+		// A member without a state has applied no epoch, but can know of one.
+		return received.control.AppliedEpoch < max(epoch, n.incarnations.GetEpoch())
+	}
 	if epoch == 0 {
 		return false
 	}
@@ -79,6 +83,5 @@ func (n *Node) isMessageGivenUp(from uint64, received *message) bool {
 		return !isMember && rejoin.GetEpoch(received.raft.GetTerm()) < epoch
 	}
 	content := &received.control
-	return content.AppliedEpoch < epoch &&
-		(content.RemainingVoterIDs != nil || !isMember && content.Probe != nil && content.Probe.IsFromVoter)
+	return content.AppliedEpoch < epoch && !isMember && content.Probe != nil && content.Probe.IsFromVoter
 }

@@ -31,7 +31,8 @@ func (n *Node) finishConfChanges() {
 func (n *Node) answerRemovedMember(id uint64, messages []message) {
 	// Two removed members must not answer each other's confirmations forever.
 	isRequest := func(received message) bool { return received.control.RemainingVoterIDs == nil }
-	if n.appends.durableCommit < n.applied.Membership.Index || !slices.ContainsFunc(messages, isRequest) {
+	mayBeGivenUp := n.applied.getEpoch() < n.incarnations.GetEpoch()
+	if mayBeGivenUp || n.appends.durableCommit < n.applied.Membership.Index || !slices.ContainsFunc(messages, isRequest) {
 		return
 	}
 	voterIDs := n.applied.Membership.ListVoterIDs()

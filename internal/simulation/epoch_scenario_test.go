@@ -153,6 +153,27 @@ func TestScenarioGivenUpRemovalStopsNoSurvivor(t *testing.T) {
 	})
 }
 
+// The empty survivor first reaches only the returning member, which knows of no attestation.
+func TestScenarioGivenUpRemovalStopsNoEmptySurvivor(t *testing.T) {
+	runMembershipScenario(t, 3, func(c *cluster, members []*member) {
+		stopClients(c)
+		lost, wiped, survivor := members[0], members[1], members[2]
+		killMembers(survivor)
+		c.removeMember(lost, survivor)
+		c.runFor(time.Second)
+		giveUpMember(c, lost, wiped, survivor)
+		disconnectMembers(c, members[:1], members[1:2])
+		c.faults.leavingIDs = nil
+		c.eraseDisk(survivor)
+		requireCondition(c, "the empty survivor has its id", func() bool { return survivor.process != nil })
+		reconnect := disconnectMembers(c, members[1:2], members[2:])
+		startLostMember(lost)
+		requireCondition(c, "the survivor is told of its removal", func() bool { return survivor.process == nil })
+		c.loseMember(lost)
+		reconnect()
+	})
+}
+
 // The lost members have replaced the survivor, so two of them are a quorum of their own.
 func TestScenarioGivenUpQuorumElectsNoLeader(t *testing.T) {
 	for name, isElectedBeforeContact := range map[string]bool{"with contact": false, "elected before the contact": true} {

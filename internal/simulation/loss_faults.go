@@ -3,6 +3,8 @@ package simulation
 import (
 	"slices"
 	"time"
+
+	"github.com/voskar-cloud/revstore/internal/bootstrap"
 )
 
 // runLoss loses more data than the fault model allows, and lets the operator give up the unreachable members. Those then
@@ -65,6 +67,10 @@ func (c *cluster) advanceWithout(outdated []*member) {
 		c.addNewMember(leader, true)
 		c.runFor(time.Second)
 	}
+	if leader := c.findLeader(); leader.getServingProcess() != nil && c.founderCount%2 == 1 && c.drawPercent(25) {
+		c.removeMember(leader, outdated[0])
+		c.runFor(time.Second)
+	}
 }
 
 // returnLostMembers restarts each lost member at random times, as a service manager would.
@@ -117,7 +123,8 @@ func (c *cluster) returnLostMembers() {
 	}
 }
 
-// restartAllMembers requires that the survivors and the emptied lost members resume after a power loss of all.
+// restartAllMembers requires that the survivors and the emptied lost members resume after a power loss of all,
+// once --initial-cluster names no member whose addition was given up.
 func (c *cluster) restartAllMembers() {
 	c.workload.checkProgress(c.listSurvivors, recoveryTimeout)
 	for _, m := range c.listCurrentMembers() {
@@ -131,6 +138,9 @@ func (c *cluster) restartAllMembers() {
 	c.runFor(time.Second)
 	c.recordEvent("power loss after a jump", "")
 	for _, m := range c.listCurrentMembers() {
+		m.initialCluster = slices.DeleteFunc(m.initialCluster, func(listed bootstrap.Peer) bool {
+			return !slices.ContainsFunc(c.listCurrentMembers(), func(other *member) bool { return other.getPeer().Name == listed.Name })
+		})
 		m.simulatePowerLoss()
 		m.restartAfter(c.drawFaultDuration())
 	}

@@ -151,7 +151,10 @@ var scriptedBugs = []plantedBug{
 	{"GivenUpQuorumElectsNoLeader", []edit{
 		{"consensus/epoch.go", "rejoin.GetEpoch(lastTerm) < epoch &&", "false &&"},
 	}, "(lacks a committed write|stopped as removed|both lead term|serves its earlier state|without which the cluster)"},
-	{"GivenUpRemovalStopsNoSurvivor", []edit{{"consensus/epoch.go", "content.RemainingVoterIDs != nil || ", ""}}, "stopped as removed"},
+	{"GivenUpRemovalStopsNoSurvivor", []edit{
+		{"consensus/epoch.go", "if received.control.RemainingVoterIDs != nil {", "if false {"},
+		{"consensus/removal.go", "if mayBeGivenUp || ", "if mayBeGivenUp && false || "},
+	}, "stopped as removed"},
 	{"WithoutSnapshotsDetectsRestoredFiles", []edit{
 		{"wal/origin.go", "> ChangeTimeTolerance", "> time.Hour"},
 	}, "was elected and lacks"},

@@ -10,7 +10,8 @@ The gossip of removed members is dropped.
 
 **The same mistake elsewhere.** The first four were found by reading, and the last in 10 of 3,000 new seeds.
 
-- A returning member told a survivor of a removal that had been given up, and the survivor exited.
+- A returning member told a survivor of a removal that had been given up, and the survivor exited. An empty survivor still believed
+  that after the first fix, in 1 of 600 seeds with such removals. It now reopens if a list of a later epoch has its id.
 - The quorum rules of recovery reports were ordered by index.
 - A given-up voter's probe made the only voter mark its log as lost.
 - A second attestation from a member of epoch 0 chose epoch 1 again, so equal terms and indexes named different entries. The epoch now comes from the clock.
