@@ -22,6 +22,7 @@ const missingStorageReason = "this member's storage is missing or older than its
 // The refusals of Node.Attest.
 var (
 	errNotWaiting  = errors.New("is not waiting for that statement")
+	errLearner     = errors.New("is no voter")
 	errNotOverdue  = errors.New("has not waited for five election timeouts yet; repeat the command")
 	errMayLackData = errors.New("may have lost synced data, even if its disk was not restored from a copy")
 )
@@ -35,6 +36,8 @@ type Wait struct {
 	IsDiskOriginal bool
 	// Obstacle, if not empty, is why the statement that the unreachable members are lost cannot end it.
 	Obstacle rejoin.Obstacle
+	// IsLearner reports that no known quorum has this member, so that no statement to it can end the wait.
+	IsLearner bool
 	// AttestablePeers names the other members that await a statement about their disks.
 	AttestablePeers string
 	// HearsAllVoters reports that no voter is silent, so the wait may be about to end by itself.
@@ -60,6 +63,8 @@ func (n *Node) applyAttestation(isDiskIntact, areMembersLost bool) error {
 		return errMayLackData
 	case !areMembersLost:
 		return errNotWaiting
+	case wait.IsLearner:
+		return errLearner
 	case !n.isLeaderOverdue():
 		// Until then, a running member can be silent because it has not connected yet.
 		return errNotOverdue
@@ -94,14 +99,18 @@ func (n *Node) isSilent(id uint64) bool {
 	return id != n.id && (!n.contacts.HasHeard(id) || n.getSilence(id) >= silenceTimeoutCount*n.config.ElectionTimeout)
 }
 
-// listSilentVoters includes the voters whose addition is only logged, or only known to a reporter.
 func (n *Node) listSilentVoters() []uint64 {
+	return slices.DeleteFunc(n.listPossibleVoters(), func(id uint64) bool { return !n.isSilent(id) })
+}
+
+// listPossibleVoters includes the voters whose addition is only logged, or only known to a reporter.
+func (n *Node) listPossibleVoters() []uint64 {
 	rules := slices.Concat(n.quorums.ListQuorumRules(), n.recovery.ListReportedRules())
 	if len(rules) == 0 {
 		// The list with which a member without a state has joined can name voters that were replaced since.
 		rules = append(rules, membership.QuorumRule{VoterIDs: n.applied.Membership.ListVoterIDs()})
 	}
-	return slices.DeleteFunc(membership.ListVoterIDs(rules), func(id uint64) bool { return !n.isSilent(id) })
+	return membership.ListVoterIDs(rules)
 }
 
 // describeWait explains why this member cannot take part in an election, or returns the zero value.
@@ -134,6 +143,7 @@ func (n *Node) describeWait() Wait {
 	default:
 		return Wait{}
 	}
+	wait.IsLearner = !slices.Contains(n.listPossibleVoters(), n.id)
 	if n.recovery.IsCollectingReports() {
 		wait.Obstacle, wait.AttestablePeers = n.recovery.FindObstacle(), current.FormatMembers(n.recovery.ListAttestableIDs())
 	}

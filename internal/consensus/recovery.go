@@ -71,7 +71,7 @@ func (n *Node) buildReport() rejoin.Report {
 
 		AppliedEpoch:      n.applied.getEpoch(),
 		DetachedLast:      n.findDetachedEntry(),
-		AwaitsAttestation: n.recovery.IsProbing() && n.canAttestDisk(),
+		AwaitsAttestation: isCommittedVoter && n.recovery.IsProbing() && n.canAttestDisk(),
 		PriorVoterCount:   n.config.Log.GetPriorVoterCount(),
 		EndUptime:         n.getOriginalEndUptime(),
 

@@ -42,6 +42,9 @@ func (r *Replica) formatAdvice(wait consensus.Wait) string {
 			"If that directory is lost, put a copy of another member's in its place, made while that member is stopped. "+
 			"Only if no copy ends this wait, move the member's data directory away, which gives up those entries", wait.Obstacle)
 	}
+	if wait.IsLearner && wait.Obstacle == "" {
+		return "a learner needs a leader, so follow the advice of the voters"
+	}
 	advice, lossCondition := "start the unreachable members or, ", "they are lost for good"
 	if wait.HearsAllVoters {
 		advice, lossCondition = "", "no other member's disk can be attested"

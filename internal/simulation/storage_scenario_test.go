@@ -207,3 +207,16 @@ func TestFiveVotersServeAfterPowerLossWithOneEmptyDisk(t *testing.T) {
 	})
 	t.Skip("expected failure: four unverified voters and an empty one wait for an attestation")
 }
+
+func TestScenarioLearnerAdvisesNoLoss(t *testing.T) {
+	runMembershipScenario(t, 3, func(c *cluster, members []*member) {
+		learner := requireNewMember(c, members[0], true)
+		stopMembers(learner)
+		requireWrite(c, members[0])
+		c.runFor(time.Second)
+		stopMembers(members...)
+		startMembers(members[1], members[2], learner)
+		requireAdvice(c, learner, "follow the advice of the voters")
+		require.ErrorContains(t, learner.process.replica.GetConsensus().Attest(false, true), "is no voter")
+	})
+}

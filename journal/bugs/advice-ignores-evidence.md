@@ -7,6 +7,7 @@
 | Empty voters advised a backup beside a learner with every write | `findObstacle` tested for data before it compared the learners | It compares all logs first |
 | A member that returned to its original directory was advised to attest it, and 20 writes were lost | An unverified start raised its incarnation, which overwrote the peers' proof | A member's last *active* incarnation travels beside the newest. One of another directory records a loss |
 | A start on an empty directory, without a vote, marked the intact log as lost | Any higher incarnation counted as a loss | One that was never active only makes the log unverified |
+| A learner advised `--members-lost`, and accepted it without effect | The advice ignored the role | It points to the voters |
 | With one endpoint, `attest --yes` accepted a copied directory | The evidence only changed the question | It needs `--latest-copy` |
 | `attest` reported "no member waits" in the middle of an outage | A wait is reported only after five election timeouts, and never by c534272 | It looks for a quorum, asks again, and names both causes |
 
