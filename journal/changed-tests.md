@@ -193,7 +193,7 @@ instead was considered, but a machine with a real limit would then fail although
 ## Two tests that failed on a saturated host
 
 `TestRollingReturnUnderLoad` failed in 1 of 30 runs: a watcher ended as compacted, with a window of 5 s. Its member is restarted three times within 3 s, and gRPC's backoffs of 1, 1.6 and
-2.6 s each met it down, so the client stayed away for longer than the window. The product's answer was right. Each restart now also requires that the member's watcher resumes.
+2.6 s each met it down, so the client stayed away for longer than the window. The product's answer was right. Waiting for the watcher after each restart made it worse (6 of about 50 runs), because a stopped learner's client then stayed away longer. The watchers' clients now reconnect every 50 ms.
 It also built revctl at its first use, between a read and the backup that must contain that revision, which took 16 s in one run. The build now comes first.
 
 `TestKubeadmInitAndJoin` required a status without errors, but asked as revctl does, which also lists a member's slowness. It now asks as kubeadm does.

@@ -63,8 +63,6 @@ type mixedCluster struct {
 	ctx context.Context
 	// linkPath is a symbolic link to the build with which the next member starts.
 	linkPath string
-	// afterRestart, if set, ends restartMember.
-	afterRestart func(*localcluster.Member)
 }
 
 func newMixedCluster(ctx context.Context, t *testing.T, config localcluster.Config) *mixedCluster {
@@ -168,9 +166,6 @@ func (c *mixedCluster) restartMember(member *localcluster.Member, selected build
 	require.NoError(c.t, member.Stop())
 	c.startServer(&member.Server, selected)
 	c.waitUntilServing(member)
-	if c.afterRestart != nil {
-		c.afterRestart(member)
-	}
 }
 
 func (c *mixedCluster) waitUntilServing(member *localcluster.Member) {

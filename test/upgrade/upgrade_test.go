@@ -3,12 +3,15 @@ package upgrade
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
@@ -17,9 +20,6 @@ import (
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
-
-// watchedMemberCount is that of the members with which a fixture starts.
-const watchedMemberCount = 4
 
 // fixture is a cluster of three voters, a learner and a proxy of each build, under load.
 type fixture struct {
@@ -56,9 +56,8 @@ func startFixture(t *testing.T, released build) *fixture {
 	}
 	for _, member := range f.GetMembers() {
 		f.waitUntilServing(member)
-		startWatcher(f.newClient(member).Client)
+		startWatcher(f.newWatchClient(member))
 	}
-	f.afterRestart = f.waitForWatcher
 	writerClients := []*clientv3.Client{f.load.client, f.load.client}
 	for _, selected := range []build{released, getCurrentBuild(t)} {
 		proxy, err := f.PrepareProxy(localcluster.ProxyConfig{})
@@ -90,12 +89,18 @@ func startFixture(t *testing.T, released build) *fixture {
 	return f
 }
 
-// waitForWatcher keeps consecutive restarts of member from adding up its client's backoffs to more than the window.
-func (f *fixture) waitForWatcher(member *localcluster.Member) {
-	if index := slices.Index(f.GetMembers(), member); index < watchedMemberCount {
-		revision := f.models[index].revision.Load()
-		f.waitUntil("the watcher of "+member.Name+" resumes", func() bool { return f.models[index].revision.Load() > revision })
-	}
+// newWatchClient returns a client that reconnects at once. gRPC's growing backoff could outlast the history window.
+func (f *fixture) newWatchClient(member *localcluster.Member) *clientv3.Client {
+	const delay = 50 * time.Millisecond
+	watcher, err := clientv3.New(clientv3.Config{
+		Endpoints: []string{member.ClientURL}, TLS: f.ClientTLS, Logger: zap.NewNop(),
+		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff: backoff.Config{BaseDelay: delay, Multiplier: 1, MaxDelay: delay}, MinConnectTimeout: clustertest.Timeout,
+		})},
+	})
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _ = watcher.Close() })
+	return watcher
 }
 
 // runExpiry returns once history and leases have expired under leader.
