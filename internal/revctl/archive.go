@@ -171,8 +171,8 @@ func (a *app) checkRetentionIsKept(ctx context.Context, options archiveRunFlags,
 	} else if err != nil {
 		return err
 	}
-	// With this retention, the second base would have replaced the first, and a sole one would have a successor.
-	if status.Newest.Time.Sub(status.Bases[min(1, len(status.Bases)-1)].Time) > 2*retention {
+	// An archive with this retention spans up to twice as much, and the upload of a base.
+	if status.Newest.Time.Sub(status.Bases[0].Time) > 3*retention {
 		return fmt.Errorf("--keep %s means minutes, and would expire the points from %s on; write %gmin for that, or a number of days such as 180d",
 			options.retention, formatTime(status.Bases[0].Time), retention.Minutes())
 	}

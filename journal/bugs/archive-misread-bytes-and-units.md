@@ -10,6 +10,7 @@
 | The alert ended a day after the last archiver | It looked back one day | It also depends on itself until the metric returns | `TestArchiveAlertLastsUntilNewPoint` |
 
 `--keep 6m` can mean months too, but is the documented form of minutes. Refusing it always would stop released units, so it is refused only if the archive
-has had more than twice that retention (`TestBareMinutesDoNotShortenRetention`). A new archive logs its retention. The other duration flags use Go's parser, which is strict.
+spans more than three times that retention (`TestBareMinutesDoNotShortenRetention`). A first version looked at the second base, and a second model tester
+lost the first period with it. A unit with `6m` can now be refused if it restarts twice around a long outage. A new archive logs its retention. The other duration flags use Go's parser, which is strict.
 
 **Cost.** `15M` for minutes is refused. The alert of a retired archiver must be excluded in the rule.

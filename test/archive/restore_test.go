@@ -255,6 +255,10 @@ func TestBareMinutesDoNotShortenRetention(t *testing.T) {
 		return status.Newest.Time.Sub(status.Bases[0].Time) > 200*time.Millisecond
 	})
 	killArchiver()
+	_, otherRecipient := generateKey(t)
+	killArchiver = f.startArchiver("--keep=1h", "--encrypt-to", otherRecipient)
+	f.waitForStatus(func(status archive.Status) bool { return len(status.Bases) == 2 })
+	killArchiver()
 	f.requireRevctlError("means minutes", "archive", "run", "--to", f.location, "--allow-unencrypted", "--interval=10ms", "--keep=0.001m")
 	f.startArchiver("--keep=0.001min")
 	f.waitForStatus(func(status archive.Status) bool { return status.Newest.OldestSequence > 1 })
