@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	coordinationv1 "k8s.io/api/coordination/v1"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
@@ -135,6 +136,28 @@ func TestCancellationWaitsForGarbageCollector(t *testing.T) {
 			f.putTerminating(deploymentKey, owner)
 			requireDecision(t, f.makePlan(client.SelectKey(deploymentKey), cancelDeletion), kube.ActionConflict,
 				"has yet to process its dependent secret/password")
+		})
+	}
+}
+
+func TestBarrierOfAnotherLeaderIsNoProof(t *testing.T) {
+	for name, transitionCount := range map[string]int32{"Same": 3, "Changed": 4} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			putLease := func(transitionCount int32) {
+				f.putObject("/registry/leases/kube-system/kube-controller-manager",
+					&coordinationv1.Lease{Spec: coordinationv1.LeaseSpec{LeaseTransitions: &transitionCount}})
+			}
+			putLease(3)
+			f.putStuckContent()
+			f.deleteStuckNamespace()
+			putLease(transitionCount)
+			kubetest.StartNamespaceController(t, f.client.Client, namespaceKey, func() {})
+			if err := f.planCancellation().SuspendDeletions(t.Context()); name == "Same" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, "has changed its leader")
+			}
 		})
 	}
 }

@@ -36,6 +36,12 @@ func getServerLeasePrefix(prefix string) string {
 	return kube.Ref{Prefix: prefix, Path: kube.PathLeases, Namespace: metav1.NamespaceSystem, Name: "apiserver-"}.GetKey()
 }
 
+func getControllerLeaseKey(prefix string) string {
+	return kube.Ref{
+		Prefix: prefix, Path: kube.PathLeases, Namespace: metav1.NamespaceSystem, Name: "kube-controller-manager",
+	}.GetKey()
+}
+
 // waitForDefinitions returns when an API server has seen each AwaitedDefinition of steps, or when none renews its
 // Lease: one that starts reads the CRDs before it answers for them. The InformerDelay that follows covers the other API
 // servers.
@@ -102,12 +108,7 @@ func (p *Plan) waitForInformer(
 	leaseDuration time.Duration,
 ) (isProcessed bool, err error) {
 	barrier.Name = "revctl-barrier-" + strings.ToLower(rand.Text())
-	leaseKey := kube.Ref{
-		Prefix:    barrier.Prefix,
-		Path:      kube.PathLeases,
-		Namespace: metav1.NamespaceSystem,
-		Name:      "kube-controller-manager",
-	}.GetKey()
+	leaseKey := getControllerLeaseKey(barrier.Prefix)
 	found, err := p.store.ReadKeys(ctx, clientv3.OpGet(leaseKey))
 	if err != nil {
 		return false, err

@@ -2,18 +2,23 @@ package apply
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	coordinationv1 "k8s.io/api/coordination/v1"
 	corev1 "k8s.io/api/core/v1"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/plan"
+	"github.com/voskar-cloud/revstore/internal/kube/scan"
 )
 
 const (
@@ -105,7 +110,39 @@ func (p *Plan) SuspendDeletions(ctx context.Context) error {
 	if err := p.waitForQuietPeriod(ctx); err != nil {
 		return err
 	}
-	return p.waitForNamespaceController(ctx, filterByPath(containers, kube.PathNamespaces))
+	namespaces := filterByPath(containers, kube.PathNamespaces)
+	if err := p.waitForNamespaceController(ctx, namespaces); err != nil || p.request.AllowUnchecked {
+		return err
+	}
+	return p.checkControllerLeader(ctx, namespaces)
+}
+
+// checkControllerLeader fails if another kube-controller-manager than the present leader has led since the deletion of
+// one of namespaces began. The barrier proves nothing about that one, which may only be paused.
+func (p *Plan) checkControllerLeader(ctx context.Context, namespaces []*plan.Step) error {
+	for _, step := range namespaces {
+		key := getControllerLeaseKey(step.Ref.Prefix)
+		var transitionCounts [2]int32
+		positions := []scan.Position{{Key: key, Revision: step.Deleted.DeletionRevision}, {Key: key}}
+		err := p.store.ReadPositions(ctx, positions,
+			func(ctx context.Context, index int, keyValue *mvccpb.KeyValue, err error) error {
+				lease := kube.ConvertEntry[coordinationv1.Lease](p.store.NewEntry(ctx, keyValue))
+				transitionCounts[index] = *cmp.Or(lease.Spec.LeaseTransitions, new(int32))
+				if errors.Is(err, rpctypes.ErrCompacted) {
+					return nil // Only a Lease that has never changed its holder passes then.
+				}
+				return err
+			})
+		if err != nil {
+			return err
+		}
+		if transitionCounts[0] != transitionCounts[1] {
+			return fmt.Errorf("kube-controller-manager has changed its leader since the deletion of %s began, and a former "+
+				"one that is only paused would continue it; make sure that each has exited, then give --allow-unchecked",
+				step.Ref)
+		}
+	}
+	return nil
 }
 
 func filterByPath(steps []*plan.Step, path string) []*plan.Step {
@@ -150,7 +187,7 @@ func (p *Plan) waitForNamespaceController(ctx context.Context, namespaces []*pla
 			return err
 		} else if isExpired {
 			return fmt.Errorf("the namespace controller has not processed %s within %s, so it may still be deleting its "+
-				"content; restart kube-controller-manager and repeat the command or, if that is not running, "+
+				"content; repeat the command or, once kube-controller-manager has been restarted or stopped, "+
 				"give --allow-unchecked", pending[0].Ref, namespaceBarrierTimeout)
 		}
 	}
