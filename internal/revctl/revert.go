@@ -10,6 +10,9 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	autoscalingv2 "k8s.io/api/autoscaling/v2"
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
@@ -108,7 +111,8 @@ func (a *app) completeRevisions(ctx context.Context, selected *target, options *
 
 // findLastChange returns the last revision that revctl changes lists for one key. It ignores restores, so that a
 // repeated command does not revert its own write, and the scaling by a HorizontalPodAutoscaler. It fails at a scaling
-// of unknown origin: the API server records no manager for the scale subresource unless one owns spec.replicas.
+// of unknown origin beside an autoscaler: the API server records no manager for the scale subresource unless one
+// owns spec.replicas.
 func (a *app) findLastChange(ctx context.Context, selected *target) (int64, error) {
 	if !selected.IsSingleKey() {
 		return 0, fmt.Errorf("%s is a set of objects: give revisions, which \"revctl changes\" lists", selected)
@@ -124,10 +128,16 @@ func (a *app) findLastChange(ctx context.Context, selected *target) (int64, erro
 		}
 		record := a.describeVersion(ctx, selected, version, true)
 		isScaling := slices.Equal(record.Fields, []string{"spec.replicas"})
+		mayBeAutoscaling := isScaling && !kube.IsUserManager(record.Manager)
+		if mayBeAutoscaling && record.Manager != "kube-controller-manager" && !version.GetPredatesWindow() {
+			if mayBeAutoscaling, err = a.hasAutoscaler(ctx, selected.ref, record.Revision); err != nil {
+				return 0, err
+			}
+		}
 		switch {
 		case record.isRoutine || record.isFilteredOut || record.RestoredFrom != 0 || version.GetPredatesWindow():
 		case isScaling && record.Manager == "kube-controller-manager":
-		case isScaling && !kube.IsUserManager(record.Manager):
+		case mayBeAutoscaling:
 			scalingRevision = cmp.Or(scalingRevision, record.Revision)
 		case scalingRevision != 0:
 			return 0, fmt.Errorf("the last change of %[1]s may be an autoscaler's, so give a revision:\n"+
@@ -144,6 +154,23 @@ func (a *app) findLastChange(ctx context.Context, selected *target) (int64, erro
 			selected, scalingRevision)
 	}
 	return 0, fmt.Errorf("in the history window, only restores and controllers have changed %s", selected)
+}
+
+// hasAutoscaler reports whether a HorizontalPodAutoscaler may have targeted the object of ref at revision.
+func (a *app) hasAutoscaler(ctx context.Context, ref kube.Ref, revision int64) (bool, error) {
+	prefix := kube.Ref{Prefix: a.store.Prefix, Path: "horizontalpodautoscalers", Namespace: ref.Namespace}.GetKey()
+	store := a.store.GetClient(revision)
+	ctx, cancel := store.LimitContext(ctx)
+	defer cancel()
+	response, err := store.Get(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(revision))
+	if err != nil {
+		return false, fmt.Errorf("list the autoscalers at revision %d: %w", revision, err)
+	}
+	return slices.ContainsFunc(response.Kvs, func(keyValue *mvccpb.KeyValue) bool {
+		entry := a.store.NewEntry(ctx, keyValue)
+		autoscaler := kube.ConvertEntry[autoscalingv2.HorizontalPodAutoscaler](entry)
+		return entry.Object == nil || autoscaler.Spec.ScaleTargetRef.Name == ref.Name
+	}), nil
 }
 
 // formatEmptyRevert explains a plan without writes for the revisions of request.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	appsv1 "k8s.io/api/apps/v1"
+	autoscalingv1 "k8s.io/api/autoscaling/v1"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
@@ -76,6 +77,11 @@ func TestLastChangeIsNoAutoscaling(t *testing.T) {
 	require.Regexp(t, "(?s)replicas: 5.*image: good", term.requireSuccess("get deploy/web -n shop"))
 
 	putDeployment("worse", 5, "kubectl-set")
+	putDeployment("worse", 0, "")
+	require.Contains(t, term.requireSuccess("revert deploy/web -n shop --dry-run"), "spec.replicas: 0 -> 5")
+	autoscaler := &autoscalingv1.HorizontalPodAutoscaler{ObjectMeta: kubetest.NewMetadata("other")}
+	autoscaler.Spec.ScaleTargetRef.Name = "web"
+	term.putValue("/registry/horizontalpodautoscalers/shop/other", kubetest.Encode(autoscaler))
 	putDeployment("worse", 8, "")
 	term.requireFailure("deployment/web -n shop  undoes the last other change", "revert deploy/web -n shop --yes")
 	putDeployment("worse", 0, "kubectl")
