@@ -121,7 +121,8 @@ func testPluginUnservedVersion(plane *aggregatedPlane, admin *operator) {
 	admin.applyManifest(`{apiVersion: apiextensions.k8s.io/v1, kind: CustomResourceDefinition,
   metadata: {name: gizmos.example.com},
   spec: {group: example.com, scope: Namespaced, names: {kind: Gizmo, plural: gizmos}, versions: [
-    {name: v1beta1, served: false, storage: true, schema: {openAPIV3Schema: {type: object}}},
+    {name: v1beta1, served: false, storage: true,
+      schema: {openAPIV3Schema: {type: object, properties: {legacy: {type: string}}}}},
     {name: v1, served: true, storage: false, schema: {openAPIV3Schema: {type: object}}}]}}`)
 	admin.waitForOutput("kubectl get gizmos -A -o name", "")
 	admin.runScript("kubectl create clusterrole gizmos --verb='*' --resource=gizmos.example.com")
@@ -137,6 +138,11 @@ func testPluginUnservedVersion(plane *aggregatedPlane, admin *operator) {
 	user.runScript("kubectl rewind restore gizmos --prune --yes --wait 0 --revision " + revision)
 	require.Equal(user.t, "deleted updated",
 		admin.getField("gizmos", "{.items[*].metadata.name}{.items[*].metadata.labels.color}"))
+
+	admin.runScript(`revctl put /registry/example.com/gizmos/$NS/legacy '{"apiVersion": "example.com/v1beta1", "kind": "Gizmo",
+"legacy": "kept", "metadata": {"name": "legacy", "namespace": "'$NS'", "uid": "legacy"}}' --yes
+kubectl delete -n $NS gizmo/legacy`)
+	user.requireFailure("kubectl rewind undelete gizmo/legacy --yes", `unknown field "legacy"`)
 }
 
 // testPluginAdoptionAfterPlan gives an older object to a pruned one between the plan and its confirmation. The user

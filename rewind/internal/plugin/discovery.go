@@ -20,7 +20,7 @@ import (
 
 // servedResource describes how the API server serves one resource.
 type servedResource struct {
-	// versions has the preferred API version first.
+	// versions begins with the storage version of a CRD, or else with the preferred one.
 	versions []string
 	// isConvertible is true for a custom resource whose versions differ only in apiVersion.
 	isConvertible bool
@@ -63,8 +63,13 @@ func (g *Gateway) discoverResource(ctx context.Context, ref kube.Ref) (served se
 		return served, err
 	}
 	definition := g.store.NewEntry(ctx, found[0])
-	served.isConvertible = definition.GetObject() != nil &&
-		kube.ConvertEntry[kube.Definition](definition).Spec.Conversion.Strategy != kube.ConversionWebhook
+	defined := kube.ConvertEntry[kube.Definition](definition)
+	served.isConvertible = definition.GetObject() != nil && defined.Spec.Conversion.Strategy != kube.ConversionWebhook
+	for _, storageVersion := range defined.AppendStorageVersion(nil) {
+		if index := slices.Index(served.versions, storageVersion); index > 0 {
+			served.versions[0], served.versions[index] = storageVersion, served.versions[0]
+		}
+	}
 	return served, nil
 }
 

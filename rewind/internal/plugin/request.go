@@ -52,6 +52,9 @@ func (g *Gateway) sendRequest(ctx context.Context, write apiRequest, isDryRun bo
 	}
 	request := g.api.Verb(write.method).AbsPath(groupPath, version).Namespace(write.ref.Namespace).
 		Resource(resource.Resource).Param("fieldManager", fieldManager)
+	if version != write.object.Kind.Version && write.method != http.MethodDelete {
+		request.Param("fieldValidation", metav1.FieldValidationStrict) // The schema of that version may lack a field.
+	}
 	if write.method != http.MethodPost {
 		request.Name(write.ref.Name)
 	}
