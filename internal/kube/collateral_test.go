@@ -172,3 +172,16 @@ func TestUndeleteOfFinalizedNamespaceNeedsRestartedController(t *testing.T) {
 	request.AllowUnchecked = true
 	require.Equal(t, []string{"create namespace/shop"}, listDecisions(f.makePlan(keys, request)))
 }
+
+func TestPruneOfServiceAccountProtectsTokenSecret(t *testing.T) {
+	const accountKey = "/registry/serviceaccounts/shop/web"
+	f := startFixture(t)
+	request := kube.Request{Revision: f.putValue("unrelated", ""), Prune: true}
+	f.putObject(accountKey, &corev1.ServiceAccount{ObjectMeta: kubetest.NewMetadata("web")})
+	token := &corev1.Secret{ObjectMeta: kubetest.NewMetadata("password"), Type: corev1.SecretTypeServiceAccountToken}
+	token.Annotations = map[string]string{corev1.ServiceAccountNameKey: "web"}
+	f.putObject(passwordKey, token)
+	requireStep(t, f.makePlan(registryKeys, request), accountKey, kube.ActionDelete, "")
+	request.Filter.ExcludedKeys = []string{passwordKey}
+	requireStep(t, f.makePlan(registryKeys, request), accountKey, kube.ActionConflict, "would delete secret/password")
+}

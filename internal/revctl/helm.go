@@ -140,7 +140,8 @@ func refuseRollbackOfFailure(selected *target, operations []kube.HelmOperation) 
 }
 
 // checkHelmRecords fails unless the records after planned are those of the restored revision, apart from pruned older
-// ones, and Helm can continue from them. The order of Helm's writes only selects that revision.
+// ones, and Helm can continue from them. The order of Helm's writes only selects that revision. It also guards
+// planned against a further operation.
 func (a *app) checkHelmRecords(ctx context.Context, selected *target, options restoreOptions, planned *apply.Plan) error {
 	release, request, writes := selected.filter.Release, options.request, planned.ListSteps(kube.Action.IsWrite)
 	isUndone := func(operation kube.HelmOperation) bool {
@@ -165,6 +166,13 @@ func (a *app) checkHelmRecords(ctx context.Context, selected *target, options re
 		})
 		if err != nil {
 			return err
+		}
+	}
+	// An upgrade begins with the creation of the next record, and need not change an object of the plan.
+	for _, prefix := range release.ListRecordPrefixes(a.store.Prefix) {
+		key := fmt.Sprint(prefix.GetKey(), actual.GetNewestNumber()+1)
+		if !slices.ContainsFunc(writes, func(step *plan.Step) bool { return step.Key == key }) {
+			planned.AbsentKeys = append(planned.AbsentKeys, key)
 		}
 	}
 	for _, step := range writes {

@@ -2,6 +2,8 @@ package revctl_test
 
 import (
 	"fmt"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -143,4 +145,16 @@ func TestExpiredPendingRecordIsNoOperation(t *testing.T) {
 	for _, command := range []string{fmt.Sprint("restore --revision ", revision), "revert"} {
 		require.Contains(t, term.requireSuccess("%s --helm-release web -n shop --dry-run", command), "1 update, 1 delete")
 	}
+}
+
+func TestRevertIsRefusedIfUpgradeBeginsAfterPlan(t *testing.T) {
+	term, _ := startUpgrade(t)
+	term.putHelmRecord(2, "failed", "")
+	input := callbackReader{
+		Reader:     strings.NewReader("y\n"),
+		beforeRead: sync.OnceFunc(func() { term.putHelmRecord(3, "pending-upgrade", "") }),
+	}
+	result := term.executeCommand(input, "revert --helm-release web -n shop --wait 0")
+	require.Contains(t, result.stderr, "web.v3 was created after the plan was made")
+	require.Len(t, term.listValues("/registry/secrets/"), 3)
 }

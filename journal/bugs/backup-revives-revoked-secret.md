@@ -20,8 +20,8 @@ An unattended undelete of a Namespace from an old backup needs that flag. Three 
 
 ## The row's seeds
 
-All three passed before this change, and are now in `TestFormerlyWrongPlans`. Concurrent-incident 9024385 omitted a terminating claim; `TestCancellationKeepsClaimOfTerminatingPod` shows that it is kept.
-Racing 8022048 and 6042137 pass because [the oracle was relaxed](../changed-tests.md#the-rewind-oracle); whether their plans have changed was not examined.
+Concurrent-incident 9024385, which omitted a terminating claim, passed before this change; `TestCancellationKeepsClaimOfTerminatingPod` shows that it is kept.
+Racing 6042137 passes because [the oracle was relaxed](../changed-tests.md#the-rewind-oracle). The relaxation for racing 8022048 was wrong, and that seed is open.
 
 ## Test
 

@@ -283,7 +283,15 @@ func (p *Plan) prepareWrites(ctx context.Context, batch []*plan.Step) ([]*histor
 		return nil, err
 	}
 	var writes []*historypb.RestoreWrite
-	guards := map[string]int64{}
+	guards, e := map[string]int64{}, p.newEvaluation()
+	for _, key := range p.AbsentKeys {
+		if guards[key] = 0; e.GetLive(ctx, key) != nil {
+			return nil, fmt.Errorf("%w: %s was created after the plan was made", client.ErrConflict, key)
+		}
+	}
+	if e.Err != nil {
+		return nil, e.Err
+	}
 	hasWritten := slices.ContainsFunc(p.Steps, func(step *plan.Step) bool { return step.WrittenRevision != 0 })
 	for index, step := range current {
 		planned := batch[index]

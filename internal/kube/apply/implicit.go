@@ -15,6 +15,24 @@ import (
 func (e *evaluation) checkImplicitDependents(ctx context.Context, step *plan.Step) {
 	e.checkEndpointsDeletion(ctx, step)
 	e.checkNodeDeletion(ctx, step)
+	e.checkServiceAccountDeletion(ctx, step)
+}
+
+// checkServiceAccountDeletion refuses to prune a ServiceAccount whose token Secret is not pruned.
+func (e *evaluation) checkServiceAccountDeletion(ctx context.Context, step *plan.Step) {
+	if step.Ref.Path != kube.PathServiceAccounts || step.Action != kube.ActionDelete {
+		return
+	}
+	secrets := kube.Ref{Prefix: step.Ref.Prefix, Path: kube.PathSecrets, Namespace: step.Ref.Namespace}
+	e.ScanLive(ctx, secrets.GetKey(), func(keyValue *mvccpb.KeyValue) {
+		entry, planned := e.store.NewEntry(ctx, keyValue), e.dependents.steps[string(keyValue.Key)]
+		secret := kube.ConvertEntry[corev1.Secret](entry)
+		if secret.Type == corev1.SecretTypeServiceAccountToken && secret.Annotations[corev1.ServiceAccountNameKey] == step.Ref.Name &&
+			(planned == nil || planned.Action != kube.ActionDelete) {
+			step.SetAction(kube.ActionConflict,
+				"the token controller would delete secret/%s with it; exclude the ServiceAccount, or use kubectl delete", secret.Name)
+		}
+	})
 }
 
 // checkNodeDeletion refuses to prune a Node to which a Pod is bound.

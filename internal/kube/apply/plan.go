@@ -11,6 +11,7 @@ package apply
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -38,6 +39,8 @@ type Plan struct {
 	Steps []*plan.Step
 	// Omissions are the other deleted children of the recreated objects.
 	Omissions []*plan.Step
+	// AbsentKeys have no step, and must be absent at each write.
+	AbsentKeys []string
 
 	store   *scan.Store
 	request kube.Request
@@ -180,10 +183,16 @@ func (p *Plan) checkSteps(ctx context.Context, decoder *scan.Store, steps []*pla
 func (p *Plan) refuseHarmfulWrites(ctx context.Context, steps []*plan.Step) error {
 	for {
 		isRefused, err := p.refuseCollateralDeletions(ctx, steps)
-		if err != nil || !kinds.RefuseIncompleteOwners(steps, &p.request.Filter) && !isRefused {
+		e := p.newEvaluation()
+		isRefused = e.RefuseCondemnedPods(ctx, steps) || isRefused
+		if err = cmp.Or(err, e.Err); err != nil || !kinds.RefuseIncompleteOwners(steps, &p.request.Filter) && !isRefused {
 			return err
 		}
 		if err := p.evaluateAgain(ctx, steps); err != nil {
+			return err
+		}
+		// A refused write no longer keeps the garbage collector from the dependents of its object.
+		if err := p.refuseCreationsInCascade(ctx, steps); err != nil {
 			return err
 		}
 	}
@@ -225,6 +234,9 @@ func (p *Plan) RefuseSteps(ctx context.Context, reasons map[*plan.Step]string) (
 		step.SetFinalAction(kube.ActionConflict, "%s", reason)
 	}
 	if err = p.evaluateAgain(ctx, p.Steps); err == nil {
+		err = p.refuseCreationsInCascade(ctx, p.Steps)
+	}
+	if err == nil {
 		err = p.refuseHarmfulWrites(ctx, p.Steps)
 	}
 	plan.SortForWriting(p.Steps)

@@ -12,6 +12,7 @@ import (
 	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/labels"
 
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/graph"
@@ -228,6 +229,45 @@ func (e *Evaluation) checkScaledClaims(ctx context.Context, step *plan.Step) {
 			step.SetAction(kube.ActionConflict, reason)
 		}
 	})
+}
+
+// RefuseCondemnedPods makes a final conflict of each recreated Pod that a StatefulSet would adopt and scale down, if its
+// whenScaled policy would then delete a claim. If it has done so, the other steps must be evaluated again.
+func (e *Evaluation) RefuseCondemnedPods(ctx context.Context, steps []*plan.Step) (isRefused bool) {
+	byKey := plan.IndexSteps(steps)
+	getResult := func(key string) *kube.Entry {
+		if step := byKey[key]; step != nil && step.Action.IsWrite() {
+			return step.Source
+		}
+		return e.GetLive(ctx, key)
+	}
+	for _, pod := range steps {
+		if pod.Ref.Path != kube.PathPods || pod.Action != kube.ActionCreate || pod.Source.GetObject() == nil {
+			continue
+		}
+		setRef := pod.Ref.ReplacePath(kube.PathStatefulSets)
+		prefix := trimOrdinal(pod.Ref.Name)
+		suffix := pod.Ref.Name[len(prefix):]
+		if setRef.Name = strings.TrimSuffix(prefix, "-"); suffix == "" || setRef.Name == prefix {
+			continue
+		}
+		set := getResult(setRef.GetKey())
+		spec := kube.ConvertEntry[appsv1.StatefulSet](set).Spec
+		selector, err := metav1.LabelSelectorAsSelector(spec.Selector)
+		if policy := spec.PersistentVolumeClaimRetentionPolicy; policy == nil || isAddedOrdinal(suffix, set, nil) ||
+			policy.WhenScaled != appsv1.DeletePersistentVolumeClaimRetentionPolicyType ||
+			err != nil || !selector.Matches(labels.Set(pod.Source.Object.Metadata.GetLabels())) {
+			continue
+		}
+		for _, claim := range listClaimPrefixes(setRef, set) {
+			if claim.Name += suffix; getResult(claim.GetKey()) != nil {
+				pod.SetFinalAction(kube.ActionConflict,
+					"%s would scale it down, and its whenScaled policy would delete %s; exclude the Pod", setRef, claim)
+				isRefused = true
+			}
+		}
+	}
+	return isRefused
 }
 
 // checkCondemnedClaims refuses to recreate a StatefulSet, or to add a replica to a live one, while the claim of an

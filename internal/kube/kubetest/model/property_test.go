@@ -100,6 +100,8 @@ func TestFormerlyWrongPlans(t *testing.T) {
 		{"ClaimDeletedBeforePeriodHasItsCascade", model.Sequential, 32173368},
 		{"FinalizedDataOfFormerOwnerIsChoice", model.Sequential, 33038055},
 		{"SelectedFinalizedDataOfFormerOwnerIsRecreated", model.Sequential, 33061123},
+		{"PodOutsideOrdinalsIsConflict", model.Racing, 848},
+		{"DependentOfSkippedRescueIsConflict", model.ConcurrentFiltered, 5823},
 		{"ClaimOfTerminatingPodIsKept", model.ConcurrentIncident, 9024385},
 		{"JobCompletedByLateSuccessIsOmitted", model.Racing, 6042137},
 	} {
@@ -113,9 +115,9 @@ func TestFormerlyWrongPlans(t *testing.T) {
 
 // openViolations has the seeds of the open histories of journal/rewind-oracle.md.
 var openViolations = map[model.Scenario][]uint64{
-	model.Sequential:         {33026931, 33051023, 33087624, 33107619},
-	model.Racing:             {848, 8022048, 33013121},
-	model.ConcurrentFiltered: {2966, 5823},
+	model.Sequential:         {33026931, 33051023, 33087624, 33107619, 41068682},
+	model.Racing:             {8022048, 33013121, 42009749, 42029382},
+	model.ConcurrentFiltered: {2966},
 	model.Reverted:           {7300},
 }
 
