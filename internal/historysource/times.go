@@ -3,6 +3,7 @@ package historysource
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -70,7 +71,10 @@ func (c historyClient) ResolveTime(
 		liveHeader := kv.RevisionHeader{
 			Revision: kv.Revision(liveResponse.GetRevision()), CommitUnixNanos: liveResponse.GetCommitUnixNanos(),
 		}
-		header, err = current.findTime(ctx, time.Unix(0, request.GetUnixNanos()), liveHeader, liveErr)
+		instant := time.Unix(0, request.GetUnixNanos())
+		if err = c.checkRollback(ctx, current, instant, liveHeader); err == nil {
+			header, err = current.findTime(ctx, instant, liveHeader, liveErr)
+		}
 	} else {
 		header, err = current.findRevision(ctx, kv.Revision(request.GetRevision()))
 	}
@@ -161,11 +165,37 @@ func (l *layout) isShared(archived *archive.Period, revision kv.Revision) bool {
 }
 
 func (l *layout) hasReassignedRevisions() bool {
-	return slices.ContainsFunc(l.archived, func(period *archive.Period) bool {
-		lastRevision := kv.Revision(period.Last.Revision)
-		return lastRevision > kv.InitialRevision && !l.isShared(period, lastRevision) &&
-			!slices.ContainsFunc(l.branches, func(branch Branch) bool { return branch.contains(lastRevision) })
+	return slices.ContainsFunc(l.archived, l.isReassigned)
+}
+
+// isReassigned reports whether the last revision of archived, which is an element of l.archived, denotes another state.
+func (l *layout) isReassigned(archived *archive.Period) bool {
+	lastRevision := kv.Revision(archived.Last.Revision)
+	return lastRevision > kv.InitialRevision && !l.isShared(archived, lastRevision) &&
+		!slices.ContainsFunc(l.branches, func(branch Branch) bool { return branch.contains(lastRevision) })
+}
+
+// checkRollback refuses liveHeader, the cluster's answer for instant, if that is its last revision before a rollback. The
+// cluster does not know when the writes began that it has lost.
+func (c historyClient) checkRollback(ctx context.Context, current *layout, instant time.Time, liveHeader kv.RevisionHeader) error {
+	commitTime := time.Unix(0, liveHeader.CommitUnixNanos)
+	if liveHeader.Revision <= kv.InitialRevision || !archive.IsAfterPrinted(instant, commitTime) || current.findPeriodAt(instant, false) != nil {
+		return nil
+	}
+	index := slices.IndexFunc(current.archived, func(period *archive.Period) bool {
+		return commitTime.Before(period.EndTime) && current.isReassigned(period)
 	})
+	if index < 0 {
+		return nil
+	}
+	nextTime, err := c.live.GetCommitTime(ctx, int64(liveHeader.Revision+1))
+	if err == nil && nextTime.Before(current.archived[index].EndTime) {
+		return nil
+	} else if err != nil && !errors.Is(err, rpctypes.ErrFutureRev) && !errors.Is(err, rpctypes.ErrCompacted) {
+		return err
+	}
+	return status.Errorf(codes.FailedPrecondition, "the cluster was rolled back to revision %d, and the archive has a gap at that time, %s",
+		liveHeader.Revision, insideGap)
 }
 
 // explainMissingTime returns the error for a time that no period covers, and that the cluster refuses with liveErr.

@@ -18,6 +18,7 @@ The error meant expired, skipped by a restore, before a cutover, or withdrawn. T
 | A printed time omitted its row in `--since`, or was refused at a gap's start | A time covers the millisecond that is printed as it | `TestSinceIncludesRowOfPrintedTime`, `TestEveryPrintedTimeIsAccepted` |
 | Members that were restored from two points with one revision founded a cluster, and stopped | The seed's digest has both points | `TestSeedsOfTwoPointsDiffer` |
 | After a second restore, a time before the first one selected its state, also without `--archive`. That had rewound one key, whose write hid the jump (model seed 331) | A rewind leaves one revision skipped. Clusters that were restored earlier keep the bug | `TestTimeBeforeFirstOfTwoRestoresIsUnknown` |
+| After a rollback to before a gap, a time in that gap selected the rolled-back state (a second model tester) | The cluster's last revision before an archived, reassigned one selects no later time | `TestTimeInGapIsRefusedAfterRollback` |
 
 Names without `Test` are steps of `TestCommandsMatchModel`. It has plain keys, and jumps only from restores.
 

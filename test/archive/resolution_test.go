@@ -244,3 +244,24 @@ func TestRewindInBranchKeepsWhatTheClusterDidNotDelete(t *testing.T) {
 	f.runWithArchive("undelete", "/app/", "--prefix", "--since", sinceTime, "--yes")
 	require.Equal(t, []string{"updated"}, f.listValues("/app/"))
 }
+
+func TestTimeInGapIsRefusedAfterRollback(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
+	f.putValues("/key", "first")
+	sharedTime := formatNow()
+	killArchiver := f.startArchiver()
+	f.putAndWait("first")
+	killArchiver()
+	rollBack := f.startRollback()
+	f.putValues("/key", "in the gap")
+	gapTime := formatNow()
+	f.archiveAfterGap(killArchiver)()
+	rollBack()
+	for range 2 {
+		f.requireRevctlError("was rolled back", f.withArchive("restore", "/key", "--at", gapTime, "--yes")...)
+		require.Contains(t, f.runWithArchive("get", "/key", "--at", sharedTime), "first")
+		f.putValues("/key", "live")
+	}
+	require.Contains(t, f.runWithArchive("get", "/key", "--at", formatNow()), "live")
+}
