@@ -197,3 +197,5 @@ instead was considered, but a machine with a real limit would then fail although
 It also built revctl at its first use, between a read and the backup that must contain that revision, which took 16 s in one run. The build now comes first.
 
 `TestKubeadmInitAndJoin` required a status without errors, but asked as revctl does, which also lists a member's slowness. It now asks as kubeadm does.
+
+`TestEveryMethodDuringAndAfterMigration` was denied a put once. Its client had connected just before the first step enabled authentication, and so never logged in. It now connects again after that step.

@@ -244,6 +244,7 @@ func TestEveryMethodDuringAndAfterMigration(t *testing.T) {
 				}
 				return err
 			})
+			f.root = f.newClient("root", url) // One from before the first step would keep using its certificate.
 			// While the follower is paused, only etcd knows the key of this lease.
 			require.NoError(t, follower.Process.Signal(syscall.SIGSTOP))
 			lease, err := f.root.Grant(f.Context, 3600)
