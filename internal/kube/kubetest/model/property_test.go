@@ -101,6 +101,8 @@ func TestFormerlyWrongPlans(t *testing.T) {
 		{"FinalizedDataOfFormerOwnerIsChoice", model.Sequential, 33038055},
 		{"SelectedFinalizedDataOfFormerOwnerIsRecreated", model.Sequential, 33061123},
 		{"PodOutsideOrdinalsIsConflict", model.Racing, 848},
+		{"PodOutsideOrdinalsIsConflictWithoutRaces", model.Reverted, 7300},
+		{"PodOutsideRecreatedOrdinalsIsConflict", model.Racing, 42000115},
 		{"DependentOfSkippedRescueIsConflict", model.ConcurrentFiltered, 5823},
 		{"ClaimOfTerminatingPodIsKept", model.ConcurrentIncident, 9024385},
 		{"JobCompletedByLateSuccessIsOmitted", model.Racing, 6042137},
@@ -117,8 +119,9 @@ func TestFormerlyWrongPlans(t *testing.T) {
 var openViolations = map[model.Scenario][]uint64{
 	model.Sequential:         {33026931, 33051023, 33087624, 33107619, 41068682},
 	model.Racing:             {8022048, 33013121, 42009749, 42029382},
-	model.ConcurrentFiltered: {2966},
-	model.Reverted:           {7300},
+	model.ConcurrentFiltered: {2966, 42105890},
+	model.Reverted:           {42109629},
+	model.Filtered:           {42005182},
 }
 
 func TestOpenViolations(t *testing.T) {

@@ -1,9 +1,11 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
+	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
 )
 
@@ -74,6 +76,26 @@ func (n *intent) needsObject(ref, other Ref) bool {
 	})
 }
 
+// wouldCondemnClaim reports whether a live or restored StatefulSet would adopt the Pod ref, scale it down and delete its claim.
+func (n *intent) wouldCondemnClaim(ref Ref) bool {
+	var sets []Object
+	for _, item := range filterKind(n.live, StatefulSet) {
+		sets = append(sets, item.object, cmp.Or(n.updates[item], item.object))
+	}
+	for _, e := range filterSlice(n.expectations, func(e *expectation) bool { return e.item.Kind == StatefulSet }) {
+		sets = append(sets, e.intended)
+	}
+	return slices.ContainsFunc(sets, func(set Object) bool {
+		spec := set.(*appsv1.StatefulSet).Spec
+		for ordinal := *spec.Replicas; ordinal < maxReplicaCount; ordinal++ {
+			if ref == (Ref{Pod, set.GetNamespace(), fmt.Sprint(set.GetName(), "-", ordinal)}) {
+				return deletesScaledClaims(spec)
+			}
+		}
+		return false
+	})
+}
+
 // staysAbsent reports whether container is absent or terminating, and the request need not change that.
 func (n *intent) staysAbsent(container Ref) bool {
 	return !n.findLive(container).isIntact() &&
@@ -85,7 +107,7 @@ func (n *intent) hasObstacle(ref Ref) bool {
 	for _, e := range filterSlice(n.expectations, func(e *expectation) bool { return e.item.Ref == ref }) {
 		item := e.item
 		lacksContainer := slices.ContainsFunc(item.containerRefs, n.staysAbsent)
-		if item.Kind == StatefulSet && n.condemnsOrphans(item.Ref, e.intended) {
+		if item.Kind == StatefulSet && n.condemnsOrphans(item.Ref, e.intended) || n.wouldCondemnClaim(item.Ref) {
 			return true
 		}
 		isNamed := item.key == n.request.Key

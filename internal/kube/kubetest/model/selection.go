@@ -66,7 +66,8 @@ func (n *intent) selectName(last *incarnation) (roots []expectation) {
 				newExpectation(last, last.deletion.getLastCause(), false),
 			}
 		}
-		root := newExpectation(original, original.deletion.getLastCause(), last.deletion.revision > revision)
+		root := newExpectation(original, original.deletion.getLastCause(),
+			min(original.deletion.revision, last.deletion.revision) > revision)
 		root.needsAnswer = n.mayBeRevoked(original)
 		return []expectation{root}
 	}
