@@ -111,8 +111,13 @@ func TestInterruptedWaitForNamespaceControllerLeavesResumableDeletion(t *testing
 func TestDefinitionWithConversionWebhookNeedsRestartedAPIServers(t *testing.T) {
 	f := startFixture(t)
 	f.deleteStuckDefinition(kube.ConversionWebhook)
-	planned := f.makePlan(client.SelectKey(bucketDefinitionKey), cancelDeletion)
-	require.ErrorContains(t, planned.SuspendDeletions(t.Context()), "restart every API server")
+	keys, unchecked := client.SelectKey(bucketDefinitionKey), cancelDeletion
+	unchecked.AllowUnchecked = true
+	// The flag may have been given for another risk, so it counts only in a repetition.
+	for _, request := range []kube.Request{unchecked, cancelDeletion} {
+		require.ErrorContains(t, f.makePlan(keys, request).SuspendDeletions(t.Context()), "restart every API server")
+	}
+	require.NoError(t, f.makePlan(keys, unchecked).SuspendDeletions(t.Context()))
 	require.Nil(t, decodeObject(t, bucketDefinitionKey, f.getValue(bucketDefinitionKey)).Metadata.GetDeletionTimestamp())
 }
 

@@ -90,7 +90,7 @@ func (a *app) suspendAndRestore(
 		a.printSuspensionNote(containers)
 		return fmt.Errorf("suspend the deletion: %w", err)
 	}
-	options.isSuspended = true
+	options.isSuspended, planned.WaivesProof = true, approved.WaivesProof
 	options.isApproved = slices.EqualFunc(listDecisions(approved), listDecisions(planned), func(a, b *plan.Step) bool {
 		return a.Key == b.Key && a.Action == b.Action && a.SourceUID == b.SourceUID
 	})

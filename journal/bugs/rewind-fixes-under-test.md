@@ -5,6 +5,7 @@ Found by an independent model tester on Kubernetes 1.34 and 1.37, and by the ext
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | A standby kube-controller-manager answered the barrier, and the paused leader then emptied the Namespace | The barrier orders the passes of one process | A change of the leader since the deletion began needs `--allow-unchecked` | `TestBarrierOfAnotherLeaderIsNoProof` |
+| `--allow-unchecked`, given for another risk, also waived the proof. A lead | One flag covers both | It waives the proof only if an earlier command has suspended the deletion | `TestDefinitionWithConversionWebhookNeedsRestartedAPIServers` |
 | `revert deploy/web` asked for a revision after `kubectl scale --replicas 0`. A regression | That write records no manager either | It asks only if an autoscaler targeted the object at that revision | `TestLastChangeIsNoAutoscaling` |
 | An upgrade that began during the prompt left two deployed records | The records were checked only before it | Each write is guarded by the absence of the next record | `TestRevertIsRefusedIfUpgradeBeginsAfterPlan` |
 | A pruned ServiceAccount took its excluded token Secret with it | It refers to the account by an annotation | A conflict | `TestPruneOfServiceAccountProtectsTokenSecret` |

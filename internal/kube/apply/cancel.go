@@ -97,11 +97,11 @@ func (p *Plan) waitForAPIServers(ctx context.Context, definition kube.Ref) error
 			}
 		})
 		isExpired := time.Since(startTime) > serverRenewalTimeout
-		if err != nil || staleKey == "" || isExpired && p.request.AllowUnchecked {
+		if err != nil || staleKey == "" || isExpired && p.WaivesProof {
 			return err
 		} else if isExpired {
 			return fmt.Errorf("an API server has not renewed %s within %s, so it may still be deleting the objects of "+
-				"%s; restart it and repeat the command or, if it is not running, give --allow-unchecked",
+				"%s; restart it and repeat the command or, if it is not running, repeat it with --allow-unchecked",
 				staleKey, serverRenewalTimeout, definition)
 		}
 	}

@@ -39,6 +39,9 @@ type Plan struct {
 	Steps []*plan.Step
 	// Omissions are the other deleted children of the recreated objects.
 	Omissions []*plan.Step
+	// WaivesProof continues a cancellation without evidence that its controller has stopped. It needs AllowUnchecked,
+	// which also accepts other risks, and an earlier command that has suspended all of ListCanceledContainers.
+	WaivesProof bool
 	// AbsentKeys have no step, and must be absent at each write.
 	AbsentKeys []string
 
@@ -142,6 +145,7 @@ func PlanRestore(
 	plan.SortForWriting(steps)
 	p.setSteps(steps)
 	p.Omissions = planned.Omissions
+	p.WaivesProof = request.AllowUnchecked && checkSuspensions(p.ListCanceledContainers()) == nil
 	return p, err
 }
 

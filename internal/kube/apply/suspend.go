@@ -102,7 +102,7 @@ func (p *Plan) SuspendDeletions(ctx context.Context) error {
 	for _, step := range filterByPath(containers, kube.PathCRDs) {
 		definition := kube.ConvertEntry[kube.Definition](step.Live)
 		if definition.Spec.Conversion.Strategy == kube.ConversionWebhook && len(definition.Status.StoredVersions) > 1 &&
-			!p.request.AllowUnchecked {
+			!p.WaivesProof {
 			return fmt.Errorf("the conversion webhook of %s can delay a deletion that an API server has begun; "+
 				"restart every API server, then repeat the command with --allow-unchecked", step.Ref)
 		}
@@ -111,7 +111,7 @@ func (p *Plan) SuspendDeletions(ctx context.Context) error {
 		return err
 	}
 	namespaces := filterByPath(containers, kube.PathNamespaces)
-	if err := p.waitForNamespaceController(ctx, namespaces); err != nil || p.request.AllowUnchecked {
+	if err := p.waitForNamespaceController(ctx, namespaces); err != nil || p.WaivesProof {
 		return err
 	}
 	return p.checkControllerLeader(ctx, namespaces)
@@ -138,7 +138,7 @@ func (p *Plan) checkControllerLeader(ctx context.Context, namespaces []*plan.Ste
 		}
 		if transitionCounts[0] != transitionCounts[1] {
 			return fmt.Errorf("kube-controller-manager has changed its leader since the deletion of %s began, and a former "+
-				"one that is only paused would continue it; make sure that each has exited, then give --allow-unchecked",
+				"one that is only paused would continue it; make sure that each has exited, then repeat the command with --allow-unchecked",
 				step.Ref)
 		}
 	}
@@ -183,12 +183,12 @@ func (p *Plan) waitForNamespaceController(ctx context.Context, namespaces []*pla
 		pending, err := p.readTerminatingContainers(ctx, namespaces)
 		pending = slices.DeleteFunc(pending, func(step *plan.Step) bool { return kube.HasPassedBarrier(step.Live) })
 		isExpired := time.Since(startTime) > namespaceBarrierTimeout
-		if err != nil || len(pending) == 0 || isExpired && p.request.AllowUnchecked {
+		if err != nil || len(pending) == 0 || isExpired && p.WaivesProof {
 			return err
 		} else if isExpired {
 			return fmt.Errorf("the namespace controller has not processed %s within %s, so it may still be deleting its "+
 				"content; repeat the command or, once kube-controller-manager has been restarted or stopped, "+
-				"give --allow-unchecked", pending[0].Ref, namespaceBarrierTimeout)
+				"repeat it with --allow-unchecked", pending[0].Ref, namespaceBarrierTimeout)
 		}
 	}
 	return err
