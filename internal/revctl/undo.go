@@ -9,6 +9,8 @@ import (
 
 	"github.com/spf13/pflag"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
@@ -87,8 +89,8 @@ func (a *app) reportEnclosingRestore(ctx context.Context, revision int64) error 
 	for _, minRevision := range []int64{revision, max(revision-historypb.MaxRestoreKeys, 1)} {
 		first = nil
 		for version, err := range a.getHistoryClient().ListVersions(ctx, client.SelectPrefix(""), client.ListOptions{MinRevision: minRevision, MaxRevision: revision + 1}) {
-			if errors.Is(err, rpctypes.ErrCompacted) {
-				return nil // The restore of a backup has skipped the next revision.
+			if errors.Is(err, rpctypes.ErrCompacted) || status.Code(err) == codes.FailedPrecondition {
+				return nil // The restore of a backup has skipped the next revision, or the list would cross a gap of the archive.
 			}
 			if errors.Is(err, rpctypes.ErrPermissionDenied) {
 				return nil // The note needs the history of all keys, and the restore does not.

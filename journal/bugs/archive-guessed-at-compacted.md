@@ -19,6 +19,7 @@ The error meant expired, skipped by a restore, before a cutover, or withdrawn. T
 | Members that were restored from two points with one revision founded a cluster, and stopped | The seed's digest has both points | `TestSeedsOfTwoPointsDiffer` |
 | After a second restore, a time before the first one selected its state, also without `--archive`. That had rewound one key, whose write hid the jump (model seed 331) | A rewind leaves one revision skipped. Clusters that were restored earlier keep the bug | `TestTimeBeforeFirstOfTwoRestoresIsUnknown` |
 | After a rollback to before a gap, a time in that gap selected the rolled-back state (a second model tester) | The cluster's last revision before an archived, reassigned one selects no later time | `TestTimeInGapIsRefusedAfterRollback` |
+| The last skipped revision, or the last before a short gap, could not be restored (a second model tester) | The list for a mere note may be refused. I had let the model accept any refusal of a branch; it now accepts only that of a revived key | `TestRestoredClusterReachesSkippedWrites` |
 
 Names without `Test` are steps of `TestCommandsMatchModel`. It has plain keys, and jumps only from restores.
 

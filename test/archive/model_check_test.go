@@ -198,9 +198,25 @@ func (m *model) runRewind(mustAnswer bool, arguments ...string) (stderr string, 
 }
 
 func (m *model) checkRestore(state *modelState) {
-	if stderr, isAnswered := m.runRewind(m.isReadable(state) && m.getHead().descendsFrom(state), "restore", modelPrefix, "--prefix", "--at", formatModelTime(state)); isAnswered {
+	isReadable, head := m.isReadable(state), m.getHead()
+	stderr, isAnswered := m.runRewind(false, "restore", modelPrefix, "--prefix", "--at", formatModelTime(state))
+	if isAnswered {
 		require.Equal(m, state.values, m.getHead().values, stderr)
+	} else {
+		require.True(m, !isReadable || namesRevivedKey(stderr, state, head), "the refusal is wrong: %s", stderr)
 	}
+}
+
+// namesRevivedKey reports whether stderr refuses a key that the history of state has deleted, and that of head has not.
+func namesRevivedKey(stderr string, state, head *modelState) bool {
+	for ; !head.descendsFrom(state); state = state.parent {
+		for _, key := range state.changedKeys {
+			if state.values[key] == "" && strings.Contains(stderr, fmt.Sprintf("%q was deleted by revision", key)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // checkRevert requires that the key of state has its previous value, unless it has changed since.
@@ -219,7 +235,7 @@ func (m *model) checkRevert(state *modelState) {
 			delete(expected, key)
 		}
 	} else if result.exitCode != 0 && !strings.Contains(result.stderr, "cannot be restored safely") && !result.isAbsence() {
-		m.checkRefusal(result, m.isConnected(state.parent, state) && head.descendsFrom(state))
+		m.checkRefusal(result, m.isConnected(state.parent, state) && !namesRevivedKey(result.stderr, state, head))
 	}
 	require.Equal(m, expected, m.getHead().values, result.stderr)
 }

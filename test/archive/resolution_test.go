@@ -94,9 +94,11 @@ func TestRestoredClusterReachesSkippedWrites(t *testing.T) {
 	f.deleteKey(podKey)
 	f.putValues("/app/order", "paid")
 	orderTime := formatNow()
-	f.putAndWait("second")
+	lastRevision := f.putAndWait("second").Newest.Revision
 	killArchiver()
 	f.restoreCluster(1, "--point", fmt.Sprint(restored.Sequence))
+	f.runWithArchive("restore", "/marker", "--revision", fmt.Sprint(lastRevision), "--yes")
+	require.Equal(t, "second", f.getMarker())
 
 	restore := f.withArchive("restore", "--at", orderTime, "--yes")
 	f.requireRevctlError("has kept it since its restore", append(restore, "/app/", "--prefix")...)
