@@ -249,18 +249,18 @@ func (r *Renewer) exchangeRenewals(stream pb.Lease_LeaseKeepAliveClient, batch [
 		}
 		_ = stream.CloseSend() // It never fails.
 	}()
-	for ; ; batch = batch[1:] {
+	for remaining := batch; ; remaining = remaining[1:] {
 		response, err := stream.Recv()
 		isEnd, clusterID := errors.Is(err, io.EOF), r.getClusterID()
 		switch {
-		case isEnd && len(batch) == 0:
+		case isEnd && len(remaining) == 0:
 			return nil
 		case err != nil && !isEnd:
 			return err
-		case isEnd, len(batch) == 0, response.ID != batch[0].request.ID,
+		case isEnd, len(remaining) == 0, response.ID != remaining[0].request.ID,
 			clusterID != 0 && response.GetHeader().GetClusterId() != clusterID:
 			return errUnexpectedRenewal
 		}
-		batch[0].finishRenewal(response, nil)
+		remaining[0].finishRenewal(response, nil)
 	}
 }
