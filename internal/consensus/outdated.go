@@ -54,6 +54,8 @@ func (n *Node) checkSoleVoter(from uint64, received *message) {
 	isFromVoter := received.kind == messageRaft && slices.Contains(voterMessageTypes, received.raft.GetType()) ||
 		received.control.Probe != nil && received.control.Probe.IsFromVoter
 	switch {
+	case n.applied.Index == 0:
+		// The founder of a cluster that has grown since lists only itself while its storage is missing.
 	case !isFromVoter || len(membership.ListVoterIDs(n.quorums.ListQuorumRules())) > 1:
 	case n.recovery.IsTrusted():
 		// Its answers would depose the leader of the others, or give them a floor from a log that they do not share.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/voskar-cloud/revstore/internal/vfs"
 	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
@@ -30,6 +31,23 @@ func TestScenarioStartWithoutStorageLosesNoWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestScenarioStartOfFirstMemberWithoutStorageRecordsNoLoss(t *testing.T) {
+	runMembershipScenario(t, 1, func(c *cluster, members []*member) {
+		founder := members[0]
+		requireProgress(c, founder)
+		requirePromotions(c, founder, requireLearners(c, founder, 2))
+		c.runFor(3 * time.Second)
+		holdMessages(c, func(message *raftpb.Message) bool { return message.GetType() == raftpb.MsgSnap })
+		mountStorage := c.unmountStorage(founder, true)
+		c.runFor(2 * time.Second)
+		mountStorage()
+		killMembers(c.members...)
+		stopMembers(c.members...)
+		startMembers(c.members...)
+		requireProgress(c, c.members...)
+	})
 }
 
 func TestScenarioStartOnOlderStorageLosesNoWrite(t *testing.T) {

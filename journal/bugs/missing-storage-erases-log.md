@@ -13,6 +13,9 @@ the advice would be to give up the writes that it holds.
 **The lead on `detectLostLog`** was right by the code: c534272 records no unfinished catch-up. A member whose identity is still tentative, and whose log
 has no incarnations and is incomplete, now counts as one that has lost data. I did not run that with c534272 itself.
 
+**A regression.** One of 60,000 seeds showed that the founder of a grown cluster, without its storage, took itself for an old copy of the only voter and
+recorded that in its intact log. `checkSoleVoter` now needs a state.
+
 **A second tester** found that another cluster's storage still erased the log, that the advised rescue failed without a storage, and that a copy of a peer's
 storage recovers the writes. A checkpoint that has never had a member of the identity is now refused, which needs no new format, and the advice names that copy.
 
