@@ -157,17 +157,22 @@ func (s *lockServer) watchEvents(
 	ctx context.Context, request *pb.WatchCreateRequest, visit func(*pb.ResponseHeader, *mvccpb.Event) error,
 ) error {
 	budget := s.server.limiter.NewReservation(ctx, nil)
+	request.Fragment = true // A revision can have any size.
 	var err, visitErr error
 	// The server takes a stream that waits for memory for a stalled one, and can end it. The watcher then resumes.
 	mayHaveWaited := true
 	reserve := func(sizeBytes int) error {
 		mayHaveWaited = mayHaveWaited || limit.GatewayCopyCount*sizeBytes > mvcc.UnaccountedBytes
-		return budget.ReserveBytes(limit.GatewayCopyCount * sizeBytes)
+		// Only a single event can exceed the limit, and it then has the whole share.
+		return budget.ReserveBytes(min(limit.GatewayCopyCount*sizeBytes, s.server.limiter.GetMaxResponseBytes()))
 	}
 	handleResponse := func(response *pb.WatchResponse) error {
 		visitErr = sendWithMemory(ctx, budget, func() (err error) {
 			for index := 0; index < len(response.Events) && err == nil; index++ {
-				request.StartRevision = response.Events[index].Kv.ModRevision + 1
+				// The last revision of a fragment can have further events, so visit must tolerate its repetition.
+				if request.StartRevision = response.Events[index].Kv.ModRevision; !response.Fragment {
+					request.StartRevision++
+				}
 				err = visit(response.Header, response.Events[index])
 			}
 			return err

@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/api/lockpb"
+	"github.com/voskar-cloud/revstore/internal/membudget"
 )
 
 func TestObserverSkipsNoValueWhileItWaitsForMemory(t *testing.T) {
@@ -39,5 +42,30 @@ func TestObserverSkipsNoValueWhileItWaitsForMemory(t *testing.T) {
 		leader, err := stream.Recv()
 		require.NoError(t, err)
 		require.Equal(t, sizeBytes, len(leader.Kv.Value))
+	}
+}
+
+func TestObserverPassesRevisionAboveResponseLimit(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t, api.Config{Memory: membudget.MinBudget})
+	putKey := func(key, value string) {
+		require.NoError(t, getError(s.kv.Put(s.ctx, &pb.PutRequest{Key: []byte(key), Value: []byte(value)})))
+	}
+	putKey("election/1", "first")
+	stream, err := lockpb.NewElectionClient(s.connection).Observe(s.ctx, &lockpb.LeaderRequest{Name: []byte("election")})
+	require.NoError(t, err)
+	require.NoError(t, getError(stream.Recv()))
+	for index := range 8 {
+		putKey(fmt.Sprint("election/2", index, strings.Repeat("k", 1<<20)), "")
+	}
+	require.NoError(t, getError(s.kv.DeleteRange(s.ctx, &pb.DeleteRangeRequest{Key: []byte("election/2"), RangeEnd: []byte("election/3")})))
+	values := []string{"second", "third"}
+	for _, value := range values {
+		putKey("election/1", value)
+	}
+	for _, value := range values {
+		leader, err := stream.Recv()
+		require.NoError(t, err)
+		require.Equal(t, value, string(leader.Kv.Value))
 	}
 }

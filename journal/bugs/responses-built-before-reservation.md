@@ -29,6 +29,7 @@ clients, which hold that memory, ended 8 to 10 of 10 reading ones: a loopback ca
 reader by 3 s for each round of stalled clients, so the wait was removed.
 
 The loopback watch of `Observe` is aborted in the same way, and a new read of the leader skipped values. It now resumes after its last event.
+A tester then made it repeat without end a revision that could never be reserved, so it asks for fragments (`TestObserverPassesRevisionAboveResponseLimit`).
 
 ## Tests
 
@@ -39,4 +40,4 @@ Also `TestSplitCopiesNoEvent` and `TestObserverSkipsNoValueWhileItWaitsForMemory
 
 ## Cost
 
-The archiver takes turns with other large reads. Observers of a large value wait for the memory that stalled ones hold, until those are disconnected.
+The archiver takes turns with other large reads. The read of a leader counts three times, so it fails at a third of the earlier size of all candidates. Observers of a large value wait for the memory that stalled ones hold, until those are disconnected.
