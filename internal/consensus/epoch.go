@@ -72,8 +72,8 @@ func (n *Node) isAcknowledgementGivenUp(response *raftpb.Message) bool {
 func (n *Node) isMessageGivenUp(from uint64, received *message) bool {
 	epoch := n.applied.getEpoch()
 	if received.control.RemainingVoterIDs != nil {
-		// A member without a state has applied no epoch, but can know of one.
-		return received.control.AppliedEpoch < max(epoch, n.incarnations.GetEpoch())
+		// A member without a state has applied no epoch, but can know of one. An earlier release names none.
+		return !n.applied.Membership.IsRemoved(n.id) && received.control.AppliedEpoch < max(epoch, n.incarnations.GetEpoch())
 	}
 	if epoch == 0 {
 		return false

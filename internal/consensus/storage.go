@@ -10,6 +10,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
+	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
 	"github.com/voskar-cloud/revstore/internal/wal"
 )
 
@@ -53,8 +54,9 @@ func findLastEntry(log *wal.Log) (last logentry.Position) {
 	return last
 }
 
-// loadState returns the state from which the log continues. If the storage is missing or older than the log's first
-// entry, that state is empty. The log then keeps its entries until a snapshot replaces them: they can be the only copy of
+// loadState returns the state from which the log continues. If the storage is missing, is older than the log's first
+// entry, or has entries that the log's epoch has given up, that state is empty.
+// The log then keeps its entries until a snapshot replaces them: they can be the only copy of
 // acknowledged writes, and the storage may return.
 func loadState(config Config) (state State, err error) {
 	state = State{Membership: membership.New(config.Peers)}
@@ -64,8 +66,11 @@ func loadState(config Config) (state State, err error) {
 		}
 	}
 	firstIndex, _ := config.Log.FirstIndex()
-	switch last := findLastEntry(config.Log); {
-	case last.Index == 0 || state.Index > 0 && firstIndex <= state.Index+1:
+	last := findLastEntry(config.Log)
+	term, err := config.Log.Term(state.Index)
+	isGivenUp := state.getEpoch() < rejoin.GetEpoch(last.Term) && (err != nil || term != state.Term)
+	switch {
+	case last.Index == 0 || state.Index > 0 && firstIndex <= state.Index+1 && !isGivenUp:
 		return state, nil
 	case config.IsStateDropped && state.Index == 0:
 		// The snapshot needs the space. The log keeps its last position, so a restart finds the same floor.

@@ -74,6 +74,26 @@ func TestScenarioStartOnOlderStorageLosesNoWrite(t *testing.T) {
 	})
 }
 
+func TestScenarioStartOnGivenUpStorageLosesNoWrite(t *testing.T) {
+	runMembershipScenario(t, 3, func(c *cluster, members []*member) {
+		lost, survivor := members[0], members[2]
+		giveUpEntries(c, members, func() {
+			node := lost.process.replica.GetConsensus()
+			index := node.GetAppliedIndex()
+			requireCondition(c, "a checkpoint holds the entries", func() bool { return node.RequestCheckpoint(index) })
+		})
+		mountStorage := c.unmountStorage(survivor, false)
+		killMembers(survivor)
+		copyDirectory(t, lost.disk.CopyImage(), storageDirectory, survivor)
+		startMembers(survivor)
+		requireAdvice(c, survivor, "put back the directory replica/storage")
+		mountStorage()
+		// After a power loss, one of a bare majority waits.
+		startAndAttestMembers(c, survivor)
+		requireProgress(c, members[1:]...)
+	})
+}
+
 // copyDirectory makes the directory at path in image the storage of m.
 func copyDirectory(t *testing.T, image *memfs.Image, path string, m *member) {
 	source := memfs.New(0)

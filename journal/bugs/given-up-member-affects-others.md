@@ -27,7 +27,8 @@ campaigns nor gets a vote. The suggested rule, that only members of the fence ma
 Such voters can still serve while no survivor reaches them, and can take over if they return in the moment before the epoch's first commit.
 
 **A regression.** My first fix also cleared the put limit in the reports of cab6a331, which have no epoch. A tester found that an upgraded leader
-then refused all puts in a cluster that had once had an attestation. Those limits now count.
+then refused all puts in a cluster that had once had an attestation. Those limits now count. Likewise an upgraded member ignored that release's
+notices of its removal. It now accepts them once it has applied the removal itself.
 
 **Cost.** Terms after an attestation have 18 digits. In a cluster that had an attestation under cab6a331, the lag and hashes of members of that release
 are ignored during a rolling upgrade.

@@ -18,6 +18,7 @@ recorded that in its intact log. `checkSoleVoter` now needs a state.
 
 **A second tester** found that another cluster's storage still erased the log, that the advised rescue failed without a storage, and that a copy of a peer's
 storage recovers the writes. A checkpoint that has never had a member of the identity is now refused, which needs no new format, and the advice names that copy.
+A third found that a copy from a given-up member erased a log of the later epoch. Such a checkpoint now counts as missing.
 
 **Cost.** After a crash between the removal of a dropped storage and that of the entries, those stay until the snapshot.
 
