@@ -158,6 +158,16 @@ The five earlier seeds of `TestOpenViolations` are in `TestFormerlyWrongPlans`, 
 | The late success of an earlier incarnation's Pod counts toward a Job's completion before its TTL | Relaxed | An earlier `--keep-outcome` had counted it (racing 6042137) |
 | Only children that were removed before the plan must be listed | Corrected | It demanded one that was created afterwards (concurrent-incident 21008290) |
 
+A later check, by someone who did not change the planner, made these changes:
+
+| Change | Direction | Reason, and a seed that shows it |
+|---|---|---|
+| A scale-down no longer excuses the deletion of a restored volume | Stricter | It precedes the plan, and is visible. Racing 8022048 had passed only through that relaxation, and is open again |
+| A Pod that exited with 0 without finishing counts toward an expired Job only if a flag has waived its result | Stricter | Racing 6042137 still passes: its earlier restore had `--keep-outcome`, so that relaxation is justified |
+| An expired Job excuses only a conflict of its own key | Stricter | It excused every refusal of an ordinary undelete or cancellation |
+| A Pod that a StatefulSet would scale down, with its claim, is a cause of a conflict | Relaxed | Its recreation loses that claim (reverted 7300) |
+| With `--since`, an original that was deleted earlier is not required for its later replacement | Relaxed | Rule 1 (concurrent-filtered 42103691) |
+
 The subtest "leased key beside objects" of `TestKeysDeletedInWithdrawnRevisionsAreRecreated` was an expected failure. It now requires the key and its lease.
 
 ## A removal that an attestation gives up

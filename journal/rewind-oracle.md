@@ -85,6 +85,43 @@ from before all these changes fail on the same eight seeds. Three were then fixe
 | Probably the oracle's: `kubectl delete all` deleted a StatefulSet just after its owner, and the plan takes that for the original of its replacement | 33051023 |
 | A Secret gets the value that a finalizer wrote. Not analyzed | racing 33013121 |
 
+### With filters and reverts
+
+Someone who did not change the planner added three scenarios, with expectations from the reference. `filtered` and `concurrent-filtered` are the incident
+scenarios with `--skip-conflicts`, `--exclude` of a key or prefix, and `-l` with one positive or negative term. `reverted` is the sequential one with those flags, and
+with reverts of one to three earlier commands.
+
+- **A skipped conflict** needs a cause like any other. The writes are then judged as if its key were excluded.
+- **No unlisted deletion,** in all scenarios. An object that no deletion was about to reach must survive the writes, unless a controller rebuilds it and no flag protects it.
+  Outside a prune's cascade, that is checked only if the controllers were idle, and it excuses a Job's expiry with its cascade, and a workload's surplus Pod.
+- **A revert** must merge the content of a live object, and refuse a field that was changed again. Needless conflicts of reverts are checked only by `TestRevertKeepsLaterChanges`.
+
+The new property failed on one of CI's old seeds (racing 848), which had passed as a routine scale-down: a live StatefulSet adopted a recreated Pod, and deleted its claim.
+That and the recreation of a dependent under a skipped owner (concurrent-filtered 5823) [were fixed](bugs/rewind-fixes-under-test.md) between the two rows. Both rows have new seeds, from 42,000,000.
+A cell has the violations without a twin, of the histories. The oracle was also corrected between the rows.
+
+| Planner | Sequential | Incident | Filtered | Reverted | Racing | Concurrent incident | Concurrent filtered |
+|---|---|---|---|---|---|---|---|
+| 97de9b1e | 0 of 40,000 | 0 of 20,000 | 1 of 20,000 | 2 of 20,000 | 3 of 20,000 | 0 of 20,000 | 3 of 20,000 |
+| 6f301568 | 0 of 50,000 | 1 of 30,000 | 1 of 30,000 | 0 of 30,000 | 1 of 30,000 | 0 of 20,000 | 4 of 20,000 |
+| Wrong plans with a twin | | | | | 1,058 | 743 | 663 |
+
+**The goal of no wrong plan in 200,000 histories without races is not met:** 5 of 240,000 had a violation. Of 130,000 with races, 2,464 (1.9%) had a wrong plan with a twin,
+which is 0.23% of their 1,089,649 plans, and 11 another violation. Of those 16, the two fixes cover four, and one was the oracle's (42103691). `TestOpenViolations` has the others, beside those of [the fixes' own runs](bugs/rewind-fixes-under-test.md):
+
+| Open | Seeds |
+|---|---|
+| A Job with orphaned Pods keeps a UID that is cached as absent, and gets a recreated dependent | reverted 42109629 |
+| A volume is restored just before a scale-down deletes it | racing 8022048 |
+| `--keep-outcome` completes a Job, whose TTL then takes its restored dependents | racing 42009749 |
+| The repetition of a restore writes again | incident 42303393, filtered 42405709, concurrent-filtered 2966 and 42301016 |
+| A StatefulSet that a user deleted in a terminating Namespace is revived. Not analyzed | concurrent-filtered 42309074 |
+| A replica's claim is omitted, or recreated without its owner. Not analyzed | concurrent-filtered 42307520, racing 42404959 |
+| An intermediate owner is recreated, although its child is a skipped conflict | concurrent-filtered 42105890 |
+| A conflict for which the oracle knows no cause. The second is probably the oracle's error | filtered 42005182, concurrent-filtered 42309235 |
+
+The first expectation of a negative label term was wrong: it forbade the recreation of an owned child that fails the term. The reference selects owned children whatever their labels are.
+
 ### Earlier progress
 
 The violations in histories without races fell from 78 of 300 to 253 of 6,000 by corrections of the oracle alone. Fixes on
@@ -162,5 +199,5 @@ been inverted. The rule for prunes was changed, the test restored, and the oracl
 
 ## Not covered
 
-Labels, backups, expiry of the window, encryption, batches, `--skip-conflicts`, `--object-only` and Services are not in the
-model. A history ends at an ownership cycle. About 30% of the plans are conflicts, mostly reused names, and test no writes.
+Changes of labels, backups, expiry of the window, encryption, batches, `--object-only` and Services are not in the model, and reverts have no races. A history ends at an ownership cycle;
+`TestPlannerEndsOnOwnershipCycles` only requires that the planner returns a plan. About 30% of the plans are conflicts, mostly reused names, and test no writes unless they are skipped.

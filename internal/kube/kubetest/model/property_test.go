@@ -118,10 +118,11 @@ func TestFormerlyWrongPlans(t *testing.T) {
 // openViolations has the seeds of the open histories of journal/rewind-oracle.md.
 var openViolations = map[model.Scenario][]uint64{
 	model.Sequential:         {33026931, 33051023, 33087624, 33107619, 41068682},
-	model.Racing:             {8022048, 33013121, 42009749, 42029382},
-	model.ConcurrentFiltered: {2966, 42105890},
+	model.Racing:             {8022048, 33013121, 42009749, 42029382, 42404959},
+	model.ConcurrentFiltered: {2966, 42105890, 42301016, 42307520, 42309074, 42309235},
+	model.Incident:           {42303393},
 	model.Reverted:           {42109629},
-	model.Filtered:           {42005182},
+	model.Filtered:           {42005182, 42405709},
 }
 
 func TestOpenViolations(t *testing.T) {
@@ -131,7 +132,7 @@ func TestOpenViolations(t *testing.T) {
 				"the expected failure of %s seed %d did not occur: move it to TestFormerlyWrongPlans", scenario, seed)
 		}
 	}
-	t.Skip("expected failure: a plan omits finalized data, or lets a controller delete an object that it does not list")
+	t.Skip("expected failure: rare plans omit or revive an object, lose it to a controller, refuse needlessly or write again when repeated")
 }
 
 // TestOracleDetectsEditedPlans breaks the results of the planner, which needs no build, unlike a planted bug.
