@@ -392,3 +392,46 @@ func TestUndeleteOfCronJobCoversExpiredRunWithOtherName(t *testing.T) {
 	decisions := listDecisions(j.makePlan(client.SelectKey(cronJobKey), undelete))
 	require.Equal(t, []string{"create cronjob/billing", "choice job/manual"}, decisions)
 }
+
+func TestRestoreOfLowerHistoryLimitListsFinishedJobs(t *testing.T) {
+	f := startFixture(t)
+	cronJob := &batchv1.CronJob{ObjectMeta: kubetest.NewMetadata("billing")}
+	cronJob.Spec.SuccessfulJobsHistoryLimit = new(int32(1))
+	revision := f.putObject(cronJobKey, cronJob)
+	cronJob.Spec.SuccessfulJobsHistoryLimit = new(int32(3))
+	f.putObject(cronJobKey, cronJob)
+	owner := metav1.NewControllerRef(cronJob, batchv1.SchemeGroupVersion.WithKind("CronJob"))
+	for _, name := range []string{"billing-1", "billing-2", "billing-3"} {
+		job := &batchv1.Job{ObjectMeta: newDependentMetadata(name, *owner)}
+		f.putObject("/registry/jobs/shop/"+name, addJobCondition(job, batchv1.JobComplete))
+	}
+	planned := f.makePlan(client.SelectKey(cronJobKey), kube.Request{Revision: revision})
+	f.applyUpdateWithoutDetails(planned, "cronjob/billing")
+	require.EqualValues(t, 1, *readObject[*batchv1.CronJob](f, cronJobKey).Spec.SuccessfulJobsHistoryLimit)
+	require.EqualValues(t, 3, f.countKeys("/registry/jobs/"))
+	t.Skip("expected failure: the plan omits the finished Jobs that exceed the restored successfulJobsHistoryLimit")
+}
+
+func TestRestoreOfExpiredTTLListsDeletionOfJob(t *testing.T) {
+	f := startFixture(t)
+	j, revision := f.createExpiredJob()
+	j.job.Spec.TTLSecondsAfterFinished = nil
+	f.putObject(j.key, j.job)
+	planned := f.makePlan(client.SelectKey(j.key), kube.Request{Revision: revision})
+	f.applyUpdateWithoutDetails(planned, "job/work")
+	restored := readObject[*batchv1.Job](f, j.key)
+	require.Equal(t, batchv1.JobComplete, restored.Status.Conditions[0].Type)
+	require.Greater(t, time.Since(restored.Status.Conditions[0].LastTransitionTime.Time),
+		time.Duration(*restored.Spec.TTLSecondsAfterFinished)*time.Second)
+	t.Skip("expected failure: the plan omits the deletion of a finished Job whose restored ttlSecondsAfterFinished has expired")
+}
+
+// applyUpdateWithoutDetails requires that planned has only the update of expectedRef, with no detail and no omission.
+func (f *fixture) applyUpdateWithoutDetails(planned *apply.Plan, expectedRef string) {
+	f.t.Helper()
+	const message = "the expected failure did not occur: remove the skip, and the known issue"
+	require.Equal(f.t, []string{"update " + expectedRef}, listDecisions(planned), message)
+	require.Empty(f.t, planned.Steps[0].Details, message)
+	require.Empty(f.t, planned.Omissions, message)
+	require.NoError(f.t, f.applyPlan(planned))
+}

@@ -91,3 +91,29 @@ func TestEncryptedValueIsRefusedIfRuleCannotBeChecked(t *testing.T) {
 		f.requireRawConflict(key, request, "")
 	}
 }
+
+func TestUndeleteOfNamespaceWithoutKeysUpdatesOwnerOfEncryptedObject(t *testing.T) {
+	const provider = "k8s:enc:aescbc:v1:first:"
+	const message = "the expected failure did not occur: remove the skip, and the known issue"
+	f := startFixture(t)
+	f.putValue("/registry/secrets/other/db", provider)
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	// The provider prefix makes the value undecodable for the planner, but not for this test.
+	secret := &corev1.Secret{ObjectMeta: newDependentMetadata("password", deploymentOwner)}
+	f.putValue(passwordKey, provider+kubetest.Encode(secret))
+	f.putTerminating(namespaceKey, newNamespace())
+	for _, key := range []string{deploymentKey, passwordKey, namespaceKey} {
+		f.deletePrefix(key)
+	}
+	keys, request := client.SelectKey(namespaceKey), kube.Request{Undelete: true, CopyUndecodable: true}
+	require.Contains(t, listDecisions(f.makePlan(keys, request)), "conflict secret/password")
+
+	request.AllowUnchecked = true
+	planned := f.makePlan(keys, request)
+	require.Contains(t, listDecisions(planned), "create secret/password", message)
+	require.NoError(t, f.applyPlan(planned))
+	owners := decodeObject(t, passwordKey, f.getValue(passwordKey)[len(provider):]).Metadata.GetOwnerReferences()
+	require.Equal(t, secret.OwnerReferences, owners, message)
+	require.NotEqual(t, owners[0].UID, decodeObject(t, deploymentKey, f.getValue(deploymentKey)).Metadata.GetUID(), message)
+	t.Skip("expected failure: the copy of an encrypted object keeps the old UID of its recreated owner, so the garbage collector deletes it")
+}

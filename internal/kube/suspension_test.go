@@ -3,8 +3,11 @@ package kube_test
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	coordinationv1 "k8s.io/api/coordination/v1"
 	corev1 "k8s.io/api/core/v1"
@@ -165,4 +168,41 @@ func TestBarrierOfAnotherLeaderIsNoProof(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCancellationOfDefinitionWaitsForStalledRequest(t *testing.T) {
+	const leaseKey = "/registry/leases/kube-system/apiserver-running"
+	const message = "the expected failure did not occur: remove the skip, and the known issue"
+	f := startFixture(t)
+	f.putValue(leaseKey, "")
+	f.putBucketDefinition("", "None")
+	f.putBucket("")
+	// The API server renews its Lease, while its request to delete the Bucket stalls until the command has ended.
+	f.putBucketDefinition(deletionMark, "None")
+	var renewals sync.WaitGroup
+	t.Cleanup(renewals.Wait)
+	renewals.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+			if _, err := f.client.Put(t.Context(), leaseKey, ""); t.Context().Err() == nil {
+				assert.NoError(t, err)
+			}
+		}
+	})
+	keys := client.SelectKey(bucketDefinitionKey)
+	require.NoError(t, f.makePlan(keys, cancelDeletion).SuspendDeletions(t.Context()), message)
+	planned := f.makePlan(keys, cancelDeletion)
+	require.False(t, planned.WaivesProof)
+	require.NoError(t, planned.Apply(t.Context(), func(apply.Progress) {}), message)
+	findings, err := planned.Verify(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, findings, message)
+	require.False(t, f.isTerminating(bucketDefinitionKey))
+
+	f.putBucket(deletionMark)
+	findings, err = planned.Verify(t.Context())
+	require.NoError(t, err)
+	require.Len(t, findings, 1)
+	require.Equal(t, bucketKey, findings[0].Step.Key)
+	require.True(t, findings[0].IsDeleted)
+	t.Skip("expected failure: a renewed Lease ends the cancellation, although a stalled request can still mark an object")
 }
