@@ -29,6 +29,8 @@ Each entry records a design decision: the problem, the options with their measur
 - [upgrade-check](upgrade-check.md): An independent check of the upgrade from c534272, of earlier formats, and of deadlines and tokens.
 - [rewind-check](rewind-check.md): An independent check of the rewind planner, its oracle and the expected failures.
 - [archive-loader-and-proxy-check](archive-loader-and-proxy-check.md): An independent check of restores from the archive, and of shared pages and turns on a proxy.
+- [directed-check](directed-check.md): Independent tests of every part, and of the fixes for cluster version 6.
+- [fixed-amounts](fixed-amounts.md): Every fixed amount of work for each sync or round trip, and every timeout on growing work.
 - [soak](soak.md): Memory, disk and latency over two hours with faults.
 - [fuzzing](fuzzing.md): What a run of every fuzzer found.
 
