@@ -22,6 +22,9 @@ func (c *manualClock) ReadMonotonic() time.Duration { return c.now }
 
 // All sizes are 1/64 of a member's. The window holds as many versions as there are keys, so raw files are rewritten.
 func TestStorageLevelsOffAtConstantLoad(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test has one goroutine, and is slow under the race detector")
+	}
 	t.Parallel()
 	for name, test := range map[string]struct {
 		syncDuration, duration time.Duration
