@@ -195,7 +195,7 @@ It now requires the same equality of the members' counts once no command is in f
 ## Two tests that had been weakened
 
 `TestProgressFollowsReadsOnAnyServerWithoutFurtherRequests` had been reduced to one notification within a second, which a proxy's heartbeats supply by themselves.
-It requires six again, each after its own request, which heartbeats cannot. It passed 30 of 30 runs at a load average of 112 on 32 cores.
+It requires six, which heartbeats cannot supply, and two for each request. My first version had one for each request, and an independent check showed that a server which sends only one passed it.
 
 `TestLaterAllocationsHaveHugePageAdviceWithoutResidentMemory` was skipped by the product's own predicate. It now reads the process's limits itself. Failing in CI
 instead was considered, but a machine with a real limit would then fail although the product is right.

@@ -13,6 +13,7 @@ host with 32 cores, at a load average of 50 to 190.
 | Fixes of backlogs and renewals | The storm below, six deletions of 5 million keys beside 144 sessions, 357 comparisons of leased keys, 10,920 watchers that share reads | 0 |
 | Fixes of rewinds | 39 rounds on a real control plane under 29 faults, and 35 directed scenarios | 5 |
 | Fixes of the archive | 366 restores beside 150 kills and 24 purges, 2,600 reads against a model | 6 |
+| The second round of fixes | 8 recorded runs with 563,000 calls, and 788 restarts, wipes, restores, attestations, upgrades and returns. Three runs failed only on the older revision in a [renewal's header](bugs/large-deletion-expires-sessions.md) | 4 |
 
 Hardly any find came from random faults. All five in the fixes of access were regressions of those fixes, and two of them came from one attempt to make readers wait for memory, which was undone.
 

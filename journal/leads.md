@@ -21,10 +21,12 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | | An erasure stops ordinary expiry while it runs, so a large store grows during the hourly one |
 | | `addReplayedRecords` peaked at 271 MiB with keys of 2.6 KB, outside the budget. `keyOrders` takes 4 bytes for each record |
 | Recovery | Two empty members can choose each other as a snapshot's source, which costs 3 s |
+| | A second attestation with the clock set back, and a restored storage that has not founded its cluster beside `IsForeignState`, were not tested |
 | | A rescue from survivors that cannot reach each other keeps only the published revisions that the chosen one knows |
 | | In a cluster that had an attestation under cab6a331, upgraded members ignore the lag and the hashes of those that still run it |
 | Access | `ApplyStep` probes the given endpoints before apply has checked its caller. A member with an empty disk relays renewals without checking the token's expiry |
 | | All connections of a proxy share one login at a time, which a paused member may hold for a second. `ReadChanges` may starve for scan slots |
+| | A member's restart during a migration may revive permissions that its poll of etcd had removed |
 | Locks | A call that is canceled while its key is being written may leave that key until its lease ends |
 | Watches | A group's read on a proxy fetches the unwatched keys between its ranges |
 | Migration | `migrate follow` reads its authorities once. Behind `etcd grpc-proxy`, a cutover fences etcd and then aborts, because it does not recognize the relayed error |

@@ -14,6 +14,8 @@ import (
 	"github.com/voskar-cloud/revstore/test/internal/processtest"
 )
 
+const readsPerRequest = 2
+
 // checkPromptProgress expects six notifications within a second, in which a proxy has at most five heartbeats.
 func checkPromptProgress(ctx context.Context, watcher clientv3.Watcher, writer, reader clientv3.KV) (err error) {
 	const notificationCount = 6
@@ -21,14 +23,14 @@ func checkPromptProgress(ctx context.Context, watcher clientv3.Watcher, writer, 
 	defer cancel()
 	responses := watcher.Watch(ctx, idleKey, clientv3.WithProgressNotify(), clientv3.WithCreatedNotify())
 	<-responses
-	for index := 0; index < notificationCount && err == nil; index++ {
+	for index := 0; index < notificationCount/readsPerRequest && err == nil; index++ {
 		err = checkProgressAfterRequest(ctx, watcher, responses, writer, reader)
 	}
 	return err
 }
 
-// checkProgressAfterRequest sends one progress request, and then expects the revision of a read that follows a write of
-// an unwatched key. It fails if those took longer than the time that a request covers.
+// checkProgressAfterRequest sends one progress request, and then expects the revisions of readsPerRequest reads, each after
+// a write of an unwatched key. It fails if those took longer than the time that a request covers.
 func checkProgressAfterRequest(
 	ctx context.Context, watcher clientv3.Watcher, responses clientv3.WatchChan, writer, reader clientv3.KV,
 ) error {
@@ -37,18 +39,20 @@ func checkProgressAfterRequest(
 		return err
 	}
 	progress := <-responses
-	written, err := writer.Put(ctx, "other", "value")
-	if err == nil {
-		_, err = reader.Get(ctx, "/test/missing")
-	}
-	if err != nil {
-		return err
-	}
-	for progress.IsProgressNotify() && progress.Header.Revision < written.Header.Revision {
-		progress = <-responses
-	}
-	if !progress.IsProgressNotify() {
-		return errors.Join(fmt.Errorf("no progress response for revision %d", written.Header.Revision), ctx.Err())
+	for range readsPerRequest {
+		written, err := writer.Put(ctx, "other", "value")
+		if err == nil {
+			_, err = reader.Get(ctx, "/test/missing")
+		}
+		if err != nil {
+			return err
+		}
+		for progress.IsProgressNotify() && progress.Header.Revision < written.Header.Revision {
+			progress = <-responses
+		}
+		if !progress.IsProgressNotify() {
+			return errors.Join(fmt.Errorf("no progress response for revision %d", written.Header.Revision), ctx.Err())
+		}
 	}
 	return nil
 }
