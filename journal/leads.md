@@ -22,6 +22,7 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | | `addReplayedRecords` peaked at 271 MiB with keys of 2.6 KB, outside the budget. `keyOrders` takes 4 bytes for each record |
 | Recovery | Two empty members can choose each other as a snapshot's source, which costs 3 s |
 | | A second attestation with the clock set back, and a restored storage that has not founded its cluster beside `IsForeignState`, were not tested |
+| | A return to cab6a331, two unverified restarts there without a leader, and an upgrade may mark an intact log as outdated |
 | | A rescue from survivors that cannot reach each other keeps only the published revisions that the chosen one knows |
 | | In a cluster that had an attestation under cab6a331, upgraded members ignore the lag and the hashes of those that still run it |
 | Access | `ApplyStep` probes the given endpoints before apply has checked its caller. A member with an empty disk relays renewals without checking the token's expiry |
