@@ -37,7 +37,9 @@ func (b *bucket) runRequest(ctx context.Context, operation, key string, attempt 
 		}
 		err := &fs.PathError{Op: operation, Path: b.String() + "/" + key, Err: convertError(attemptErr)}
 		if deadline.IsZero() {
-			deadline = time.Now().Add(b.timeouts.retry)
+			if deadline = time.Now().Add(b.timeouts.retry); namesRegion(attemptErr) {
+				continue
+			}
 		}
 		if ctx.Err() != nil || !isTransient(attemptErr) || time.Now().After(deadline) {
 			return err
@@ -51,6 +53,13 @@ func (b *bucket) runRequest(ctx context.Context, operation, key string, attempt 
 			return err
 		}
 	}
+}
+
+// namesRegion reports an error from which minio-go can have learned the bucket's region for the next attempt.
+func namesRegion(err error) bool {
+	response := minio.ToErrorResponse(err)
+	return response.Region != "" &&
+		slices.Contains([]string{minio.AuthorizationHeaderMalformed, minio.InvalidRegion, minio.AccessDenied}, response.Code)
 }
 
 func convertError(err error) error {

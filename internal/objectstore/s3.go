@@ -23,8 +23,6 @@ import (
 
 const (
 	defaultEndpoint = "https://s3.amazonaws.com"
-	// libraryAttemptCount lets minio-go follow a bucket to its region. runRequest makes all other attempts.
-	libraryAttemptCount = 2
 	// The first page of a list is short, because many callers need only one key. It is still checked for its order.
 	firstPageKeyCount = 100
 	pageKeyCount      = 1000
@@ -62,7 +60,9 @@ func openBucket(location string, timeouts timeouts, reportRetry func(error)) (St
 		Transport: checkedTransport{transport, timeouts.stall},
 		Creds:     credentials.New(&credentialSource{&credentials.EnvAWS{}, &http.Client{Transport: transport}}),
 		Secure:    endpoint.Scheme == "https",
-		Region:    cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")), MaxRetries: libraryAttemptCount,
+		Region:    cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		// minio-go would rewind the body of a PUT while the failed attempt still reads it, so runRequest repeats.
+		MaxRetries: 1,
 	})
 	if prefix = strings.Trim(path.Clean("/"+prefix), "/"); prefix != "" {
 		prefix += "/"

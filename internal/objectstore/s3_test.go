@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
@@ -21,11 +20,6 @@ import (
 )
 
 var testContent = []byte("the content of an object")
-
-func TestMain(m *testing.M) {
-	minio.DefaultRetryUnit, minio.DefaultRetryCap = time.Microsecond, time.Microsecond
-	os.Exit(m.Run())
-}
 
 // faultyBucket passes the next faultCount requests to fault.
 type faultyBucket struct {
@@ -68,7 +62,7 @@ func listKeys(t *testing.T, store Store, directory string) (keys []string, _ err
 
 // requireRightResults runs each operation with fault in its first requests.
 func requireRightResults(t *testing.T, b *faultyBucket, fault storetest.Interceptor) {
-	const key, requestCount = "objects/key", libraryAttemptCount + 1
+	const key, requestCount = "objects/key", 2
 	b.injectFault(fault, requestCount)
 	if err := b.CreateObject(t.Context(), key, testContent); err != nil {
 		require.ErrorIs(t, err, fs.ErrExist) // An interrupted attempt has created it.
@@ -117,7 +111,11 @@ func TestTransientFaultIsRepeatedAndThenReported(t *testing.T) {
 func TestResetAtAnyByteIsRepeated(t *testing.T) {
 	b := startFaultyBucket(t)
 	var maxBytes atomic.Int64
-	for offset := 0; offset <= int(maxBytes.Load()); offset++ {
+	stepBytes := 1
+	if testing.Short() {
+		stepBytes = 37
+	}
+	for offset := 0; offset <= int(maxBytes.Load()); offset += stepBytes {
 		requireRightResults(t, b, storetest.NewInterruption(func(totalBytes int) int {
 			maxBytes.Store(max(maxBytes.Load(), int64(totalBytes)))
 			return min(offset, totalBytes-1)
@@ -134,11 +132,11 @@ func TestStalledResponseIsRepeated(t *testing.T) {
 	require.NoError(t, err)
 	for _, percent := range []int{0, 30, 99} {
 		stall := storetest.NewInterruption(func(totalBytes int) int { return totalBytes * percent / 100 }, true)
-		b.injectFault(stall, libraryAttemptCount+1)
+		b.injectFault(stall, 2)
 		content, err := store.ReadObject(t.Context(), "objects/key")
 		require.NoError(t, err)
 		require.Equal(t, testContent, content)
-		b.injectFault(stall, libraryAttemptCount+1)
+		b.injectFault(stall, 2)
 		keys, err := listKeys(t, store, "objects")
 		require.NoError(t, err)
 		require.Equal(t, []string{"objects/key"}, keys)
@@ -173,6 +171,13 @@ func TestIgnoredRangeIsRefused(t *testing.T) {
 	}, 1<<30)
 	_, err := b.ReadRange(t.Context(), "objects/key", 4, 7)
 	require.ErrorContains(t, err, "expected the requested bytes")
+}
+
+func TestRequestFollowsBucketToItsRegion(t *testing.T) {
+	b := startFaultyBucket(t)
+	b.injectFault(storetest.NewPage(http.StatusBadRequest, "application/xml",
+		"<Error><Code>AuthorizationHeaderMalformed</Code><Region>eu-west-1</Region></Error>"), 1)
+	require.NoError(t, b.CreateObject(t.Context(), "objects/key", testContent))
 }
 
 func TestDenialIsNotRepeated(t *testing.T) {

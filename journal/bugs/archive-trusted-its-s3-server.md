@@ -24,6 +24,7 @@ It also showed that a server with late lists passed at the second start, since t
 Spooling the backup to a file: that puts unencrypted Secrets on the archiver's disk.
 
 PUTs are repeated too, against the review's advice. A 412 after a repetition still reaches the caller as `fs.ErrExist`, as it did after minio-go's own attempts.
+Those are now off: the race detector showed that they rewind a body which the failed attempt still reads.
 
 **Cost.** One more GET to find the newest point, one more request at the end of a list, two lists for each 30 intervals, and a GET for each upload to a
 bucket with a managed key. A wrong endpoint takes a minute to fail, with a note at once. None was timed.
