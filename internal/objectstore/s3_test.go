@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
@@ -20,6 +21,12 @@ import (
 )
 
 var testContent = []byte("the content of an object")
+
+// TestMain shortens the sleep of minio-go after each failed request.
+func TestMain(m *testing.M) {
+	minio.DefaultRetryUnit, minio.DefaultRetryCap = time.Microsecond, time.Microsecond
+	os.Exit(m.Run())
+}
 
 // faultyBucket passes the next faultCount requests to fault.
 type faultyBucket struct {
