@@ -54,3 +54,26 @@ The manual's figures are those at `ff57cfa`, after the last change to the store.
 An attempt at `9283df6` lost 560 to 1,870 CPU seconds in each run, and shows only that its events were right. Its p99 at 8,000 writes/s was 6.9, 270 and 6.0 ms, against 12.5, 47 and 13.6 ms.
 
 These runs say nothing about the costs that arise elsewhere: the hourly erasure, elections, a write through an idle proxy, and a migration. The file of each bug states its own.
+
+## The fixes for cluster version 6
+
+Three alternating runs on a quiet 32-core machine, with five members and one generator for both builds. Every event was verified. The host withheld 128 CPU seconds from the first run
+of `cab6a331`, which refused 15,172 writes at 64,000/s, and at most 3 from any other.
+
+```sh
+revbench run storm --server revstore --rate 8000,40000,64000 --duration 8s,8s,6s
+revbench run storm-encrypted --server revstore --objects 200000 --rate 8000 --duration 8s
+```
+
+| Run | `cab6a331` | `ecc9fef9` |
+|---|---|---|
+| Delivery p99 at 8,000 writes/s, ms | 11.5, 4.1, 4.5 | 5.5, 4.5, 4.7 |
+| At 40,000 writes/s | 30.2, 11.0, 12.3 | 12.5, 11.0, 10.8 |
+| At 64,000 writes/s | 193, 27.1, 37.9 | 34.8, 33.8, 23.0 |
+| Encrypted, at 8,000 writes/s | 6.1, 4.6, 4.6 | 5.0, 5.0, 5.2 |
+| CPU per write of a member at 8,000/s, µs | 253, 237, 243 | 246, 242, 236 |
+| The same, encrypted | 322, 295, 299 | 296, 306, 307 |
+
+The plain storm shows no cost. The encrypted one may cost 0.4 ms and 2% of CPU against the two undisturbed runs, which is within the range of all three.
+
+Not timed: the archiver, whose reads now reserve memory; waiting Lock calls; rewind plans; expiry; and clients beside a slow member, which [are no longer shed](bugs/shedding-stalls-http2-balancer.md).
