@@ -209,3 +209,6 @@ It also built revctl at its first use, between a read and the backup that must c
 `TestKubeadmInitAndJoin` required a status without errors, but asked as revctl does, which also lists a member's slowness. It now asks as kubeadm does.
 
 `TestEveryMethodDuringAndAfterMigration` was denied a put once. Its client had connected just before the first step enabled authentication, and so never logged in. It now connects again after that step.
+
+`TestOneCommandAttestsEveryOriginalDisk` failed once on two cores, because a member stayed verified. `simulateReboot` renamed its directory within milliseconds of the last write, and
+the product compares that change time, from the kernel's coarse clock, with the write's. No reboot is that fast, so the helper now waits 100 ms.

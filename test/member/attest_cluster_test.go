@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,6 +14,7 @@ import (
 
 // simulateReboot makes the directory of a stopped member unverified, and leaves its files untouched.
 func simulateReboot(t *testing.T, member *localcluster.Member) {
+	time.Sleep(100 * time.Millisecond) // The kernel's coarse clock could date the rename before the last write.
 	require.NoError(t, os.Rename(member.DataDirectory, member.DataDirectory+".moved"))
 	require.NoError(t, os.Rename(member.DataDirectory+".moved", member.DataDirectory))
 }
