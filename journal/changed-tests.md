@@ -212,3 +212,7 @@ It also built revctl at its first use, between a read and the backup that must c
 
 `TestOneCommandAttestsEveryOriginalDisk` failed once on two cores, because a member stayed verified. `simulateReboot` renamed its directory within milliseconds of the last write, and
 the product compares that change time, from the kernel's coarse clock, with the write's. No reboot is that fast, so the helper now waits 100 ms.
+
+The simulation's check that a member discards only damaged data was wrong in seed 77000206 at `989263b3`. The operator had started a member while the outcome
+of its addition was unknown. The refusal then cleared `hasLostData`, and the member, which took its predecessor's id from an outdated peer, removed a directory that it had never
+created. The check now exempts exactly the added members that have never opened a replica.

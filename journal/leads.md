@@ -20,8 +20,6 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | Storage | A store beyond the page cache is unmeasured under a real memory limit. A cold record costs one or two reads, and a start replays up to a quarter of the key count in records |
 | | An erasure stops ordinary expiry while it runs, so a large store grows during the hourly one |
 | | `addReplayedRecords` peaked at 271 MiB with keys of 2.6 KB, outside the budget. `keyOrders` takes 4 bytes for each record |
-| Simulation | Seed 77000206 fails at `989263b3` with `-tags invariants`: a member that was never added, and was killed while it joined, removes its replica's directory at its next start. It had no data, so the checker is probably wrong |
-| | Seeds 77001948, 77027130, 77033921 and 77039055 fail there too, of 40,000: the cluster waits for an attestation that the run's operator does not give. In the three that were read, a member's log counts as lost after a crash, in two of them just after it had caught up. The advice is one that loses nothing |
 | Recovery | Two empty members can choose each other as a snapshot's source, which costs 3 s |
 | | A second attestation with the clock set back, and a restored storage that has not founded its cluster beside `IsForeignState`, were not tested |
 | | A return to cab6a331, two unverified restarts there without a leader, and an upgrade may mark an intact log as outdated |

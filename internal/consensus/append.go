@@ -178,6 +178,9 @@ func (n *Node) finishAppend(work appendWork) {
 	if work.incarnations != nil {
 		n.incarnations.durable = work.incarnations
 	}
+	if work.markComplete {
+		n.publishTrust()
+	}
 	if work.rotate {
 		n.checkpoints.finishRotation(queue.durableLast.Index)
 	}

@@ -86,6 +86,8 @@ type Node struct {
 	outliers  *outlier.Judge
 
 	incarnations incarnationState
+	// isTrustUnsynced lasts from the end of recovery until the log has recorded that it is complete.
+	isTrustUnsynced bool
 
 	appends      appendQueue
 	applies      applyQueue

@@ -90,18 +90,27 @@ func (n *Node) executeDecision(decision rejoin.Decision) {
 
 func (n *Node) checkCaughtUp() {
 	if n.applied.Index > 0 && n.recovery.HasCaughtUp(n.appends.durableLast) {
-		n.logger.Info("log is complete: this member votes", "lastIndex", n.appends.durableLast.Index)
 		n.markTrusted()
 	}
 }
 
 func (n *Node) markTrusted() {
+	n.isTrustUnsynced = n.isTrustUnsynced || !n.recovery.IsTrusted()
 	n.recovery.MarkTrusted()
 	n.incarnations.isOutdated = false
 	n.activateIncarnation(n.id)
 	n.appends.pending.markComplete = true
 	n.appendSignal.notify()
 	n.publishStatus()
+}
+
+// publishTrust follows the write of appendWork.markComplete. After an earlier crash, the member would recover again.
+func (n *Node) publishTrust() {
+	if n.isTrustUnsynced {
+		n.isTrustUnsynced = false
+		n.logger.Info("log is complete: this member votes", "lastIndex", n.appends.durableLast.Index)
+		n.publishStatus()
+	}
 }
 
 // SetCanJump sets whether the state machine acts on Batch.FollowsLoss and on the notice of EncodeJumpNotice.

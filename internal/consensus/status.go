@@ -16,7 +16,7 @@ type Status struct {
 	// AppliedEpoch is the epoch of the entry at AppliedIndex.
 	AppliedEpoch uint64
 	Membership   membership.Membership
-	// IsTrusted reports that the log is known to hold everything that this member has promised.
+	// IsTrusted reports that the log is known to hold everything that this member has promised, and has recorded that.
 	IsTrusted bool
 	IsStopped bool
 	// IsLeaderOverdue reports that requests are refused for lack of a leader.
@@ -52,7 +52,7 @@ func (n *Node) publishStatus() {
 		AppliedIndex: n.applied.Index,
 		AppliedEpoch: n.applied.getEpoch(),
 		Membership:   n.applied.Membership,
-		IsTrusted:    n.recovery.IsTrusted(),
+		IsTrusted:    n.recovery.IsTrusted() && !n.isTrustUnsynced,
 		Verdict:      n.outliers.GetVerdict(),
 		IsStopped:    n.failure != nil,
 	}

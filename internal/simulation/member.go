@@ -165,7 +165,9 @@ func (m *member) interceptOperation(operation memfs.Operation, name string) erro
 
 // observeRepair runs when the member decides to set its data aside, or to start without any.
 func (m *member) observeRepair() {
-	if !m.isCorrupted && !m.hasLostData {
+	// A refused addition clears hasLostData, also if the operator has already started the member.
+	isNew := m.id > uint64(m.cluster.founderCount) && !m.hasIdentity
+	if !m.isCorrupted && !m.hasLostData && !isNew {
 		m.cluster.reportViolation("member %d discards its data, although its disk was not damaged", m.id)
 	}
 	m.cluster.recordEvent("repair or join", "member %d", m.id)

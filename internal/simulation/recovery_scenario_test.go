@@ -210,3 +210,18 @@ func TestScenarioReportsOfSuccessiveLossesDoNotCover(t *testing.T) {
 		requireNoLeader(c, stale...)
 	})
 }
+
+// An operator takes the status of a member for the end of its recovery, so the next start must know of it too.
+func TestScenarioPowerFailsWhenMemberReportsCompleteLog(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		stopClients(c)
+		wiped := members[2]
+		c.eraseDisk(wiped)
+		wiped.extraDiskLatency = 20 * time.Millisecond
+		requireCondition(c, "the wiped member is trusted", func() bool { return !wiped.hasLostData })
+		members[0].kill()
+		stopMembers(members[1:]...)
+		startMembers(members...)
+		requireProgress(c, members...)
+	})
+}
