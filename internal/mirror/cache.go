@@ -63,6 +63,8 @@ type Cache struct {
 	mirrors atomic.Pointer[mirrorSet]
 	// memberRevision is the last received revision that is known to have been current on a member.
 	memberRevision atomic.Int64
+	// loadedBytes is the size of the files of the running load.
+	loadedBytes atomic.Int64
 
 	// applyMutex guards the fields below, follower, and the writers of the mirrors. It is taken before requests.mutex.
 	applyMutex sync.Mutex

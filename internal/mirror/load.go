@@ -75,6 +75,7 @@ func (l *Load) Run(ctx context.Context) error {
 	c := l.cache
 	startTime := c.config.Clock.ReadMonotonic()
 	err := l.buildMirror(ctx)
+	c.loadedBytes.Store(0)
 	now := c.config.Clock.ReadMonotonic()
 	if err == nil {
 		c.diskFullRetryDelay = 0
@@ -145,8 +146,8 @@ func (l *Load) openEngine(keyCount int64) error {
 	if !c.isWithinBudget(kept.addUsage(usage{memoryBytes: keyCount * indexBytesPerKey})) {
 		return errNoSpace
 	}
-	l.options = c.chooseOptions(keyCount, replaced.diskBytes)
-	engine, err := l.options.Open(c.config.FS, l.directory)
+	l.fileBytes.Store(c.chooseFileBytes(keyCount, replaced.diskBytes))
+	engine, err := newEngineOptions(l.fileBytes.Load()).Open(c.config.FS, l.directory)
 	if err != nil {
 		return errors.Join(err, c.config.FS.Remove(l.directory))
 	}
@@ -181,14 +182,16 @@ func (l *Load) finishStep() error {
 		hasMore, err = l.engine.Maintain()
 	}
 	kept, replaced := l.cache.measureUsage(l.keys)
+	loaded := l.measureUsage()
+	l.cache.loadedBytes.Store(loaded.diskBytes)
 	switch {
 	case err != nil:
 		return err
 	case l.cache.GetStore().GetBoundaries().PurgeRevision != l.purgeRevision:
 		return ErrInterrupted
-	case !l.cache.isWithinBudget(kept.addUsage(l.measureUsage())):
+	case !l.cache.hasRoomForLoad(kept, loaded):
 		return errNoSpace
-	case !l.cache.isWithinBudget(kept.addUsage(replaced).addUsage(l.measureUsage())):
+	case !l.cache.isWithinBudget(kept.addUsage(replaced).addUsage(loaded)):
 		// The next attempt has the space of the mirrors that this one would replace.
 		l.cache.applyMutex.Lock()
 		defer l.cache.applyMutex.Unlock()

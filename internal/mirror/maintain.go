@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A mirror keeps between one and two historyIntervals of history.
+	// A mirror keeps between one and two historyIntervals of history, unless trimHistory shortens it.
 	historyInterval = 5 * time.Minute
 	// The hub keeps at most two evictionIntervals of events, so that the memory of a proxy follows their rate.
 	evictionInterval = time.Second
@@ -35,15 +35,17 @@ func (c *Cache) Maintain() (hasMore bool, err error) {
 	c.dropDisconnectedMirrors()
 	err = c.removeDroppedMirrors()
 	active := slices.DeleteFunc(slices.Clone(c.mirrors.Load().mirrors), (*mirror).isRetired)
-	usages := make(map[*mirror]usage, len(active))
+	usages, total := make(map[*mirror]usage, len(active)), usage{}
 	for _, m := range active {
 		mirrorHasMore, mirrorErr := c.maintainMirror(m)
 		hasMore, usages[m] = hasMore || mirrorHasMore, m.measureUsage()
+		total = total.addUsage(usages[m])
 		if mirrorErr != nil {
 			err = errors.Join(err, c.retireFailedMirror(m, mirrorErr))
 		}
 	}
-	return hasMore, errors.Join(err, c.retireExcessMirrors(active, usages))
+	c.growFiles(active, usages, total)
+	return hasMore, errors.Join(err, c.trimHistory(active, usages, total), c.retireExcessMirrors(active, usages))
 }
 
 // retireExcessMirrors keeps the smallest of active that fit the budget together.
@@ -94,28 +96,39 @@ func (c *Cache) retireFailedMirror(failed *mirror, cause error) error {
 func (c *Cache) maintainMirror(m *mirror) (hasMore bool, err error) {
 	now := c.config.Clock.ReadMonotonic()
 	if now-m.nextBase.time >= historyInterval {
-		var persist func() error
-		persist, err = c.advanceBaseRevision(m, now)
-		if persist != nil {
-			err = persist()
-		}
+		err = c.updateBaseRevision(m, func() (baseRevision kv.Revision, isErasureDue bool) {
+			last := m.nextBase
+			m.nextBase = revisionMark{c.revision, now}
+			return max(last.revision, c.boundaries.OldestRevision), now/mvcc.ErasureInterval != last.time/mvcc.ErasureInterval
+		})
 	}
 	if err != nil {
 		return false, err
 	}
-	return m.engine.Maintain()
+	// The engine's pauses protect the syncs of a Raft log. Here they would only let the files outgrow the budget.
+	pauseCount := m.engine.GetPauseCount()
+	hasMore, err = m.engine.Maintain()
+	return hasMore || m.engine.GetPauseCount() > pauseCount, err
 }
 
-// advanceBaseRevision returns the checkpoint after which the engine expires history, or nil if m is not between revisions.
-func (c *Cache) advanceBaseRevision(m *mirror, now time.Duration) (persist func() error, err error) {
+// updateBaseRevision makes m expire the history up to the result of chooseBase, which runs under applyMutex. It does
+// nothing unless m is between revisions.
+func (c *Cache) updateBaseRevision(m *mirror, chooseBase func() (baseRevision kv.Revision, isErasureDue bool)) error {
+	persist, err := c.captureBaseRevision(m, chooseBase)
+	if persist == nil {
+		return err
+	}
+	return persist()
+}
+
+func (c *Cache) captureBaseRevision(m *mirror, chooseBase func() (kv.Revision, bool)) (persist func() error, err error) {
 	c.applyMutex.Lock()
 	defer c.applyMutex.Unlock()
 	if c.eventRevision != c.revision || slices.Contains(c.droppedMirrors, m) {
 		return nil, nil
 	}
-	baseRevision := min(max(m.nextBase.revision, c.boundaries.OldestRevision), m.engine.GetRevision())
-	isErasureDue := now/mvcc.ErasureInterval != m.nextBase.time/mvcc.ErasureInterval
-	m.nextBase = revisionMark{c.revision, now}
+	baseRevision, isErasureDue := chooseBase()
+	baseRevision = min(max(baseRevision, kv.Revision(m.baseRevision.Load())), m.engine.GetRevision())
 	m.baseRevision.Store(int64(baseRevision))
 	m.engine.SetBaseRevision(baseRevision, isErasureDue)
 	err = m.engine.Publish()

@@ -18,8 +18,9 @@ import (
 type mirror struct {
 	keys      kv.Range
 	directory string
-	options   segment.Options
 	engine    *segment.Engine
+	// fileBytes is the engine's Options.FileBytes.
+	fileBytes atomic.Int64
 	// baseRevision is the oldest revision that the engine can read.
 	baseRevision atomic.Int64
 	// retirementSyncID is not zero once the mirror is being dropped. Deltas can arrive until that id is complete.

@@ -30,7 +30,7 @@ func (s *mirrorSet) findMirror(key []byte) *mirror {
 func (s *mirrorSet) acceptsMirror(keys kv.Range) bool {
 	holder := s.findMirror(keys.Start)
 	if holder != nil && holder.keys.IsEqual(keys) {
-		return holder.isOutgrown()
+		return false
 	}
 	index, _ := slices.BinarySearchFunc(s.keys, keys.Start, func(held kv.Range, start []byte) int { return bytes.Compare(held.Start, start) })
 	return len(s.keys) < deltapb.MaxRangeCount || index < len(s.keys) && keys.ContainsRange(s.keys[index])

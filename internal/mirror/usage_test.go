@@ -2,20 +2,26 @@ package mirror_test
 
 import (
 	"crypto/rand"
+	mathrand "math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
+const largeValueBytes = 10 << 10
+
+func (f *fixture) putLargeValue(index int) {
+	value := make([]byte, largeValueBytes)
+	_, _ = rand.Read(value)
+	f.putValue(formatKey(index), string(value))
+}
+
 func TestCopyOfLargeValuesIsNotReloadedAfterFewUpdates(t *testing.T) {
-	t.Skip("expected failure: the files of a copy are sized for records of 1 KiB, so larger ones soon fill them all")
-	const keyCount, valueBytes, updateCount = 400, 10 << 10, 4
+	const keyCount, updateCount = 400, 4
 	f := newFixture(t, 1<<30)
 	writeValues := func() {
 		for index := range keyCount {
-			value := make([]byte, valueBytes)
-			_, _ = rand.Read(value)
-			f.putValue(formatKey(index), string(value))
+			f.putLargeValue(index)
 		}
 	}
 	writeValues()
@@ -26,5 +32,37 @@ func TestCopyOfLargeValuesIsNotReloadedAfterFewUpdates(t *testing.T) {
 		require.NoError(t, f.exchangeMessages())
 		require.NoError(t, f.finishMaintenance())
 		f.requireLoads(0)
+	}
+	require.Less(t, len(f.disk.ListFiles()), 400, "the first file size would give 800 files")
+	require.NoError(t, f.readRange(f.reference, allKeys, 0))
+}
+
+func TestCopyOutlastsWritesOfSeveralTimesItsSpace(t *testing.T) {
+	const keyCount, batchSize, spaceBytes = 200, 10, 4 << 20
+	for name, limits := range map[string]struct{ maxDiskBytes, freeBytes int64 }{
+		"disk budget": {spaceBytes, 1 << 30},
+		"free space":  {1 << 30, spaceBytes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, limits.maxDiskBytes)
+			f.disk.SetFreeBytes(limits.freeBytes)
+			for index := range keyCount {
+				f.putLargeValue(index)
+			}
+			f.selectRanges(allKeys)
+			f.requireLoads(1)
+			w := f.startWatcher(f.reference, allKeys, 0)
+			random := mathrand.New(mathrand.NewPCG(1, 1))
+			for range 4 * spaceBytes / largeValueBytes / batchSize {
+				for range batchSize {
+					f.putLargeValue(random.IntN(keyCount))
+				}
+				require.NoError(t, f.exchangeMessages())
+				f.requireLoads(0)
+			}
+			require.NoError(t, f.readRange(f.reference, allKeys, 0))
+			require.NoError(t, f.readRange(f.reference, allKeys, f.reference.revision-batchSize))
+			w.receiveAllEvents()
+		})
 	}
 }

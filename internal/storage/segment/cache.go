@@ -19,7 +19,7 @@ const (
 // valueCache holds the values that are the likeliest to be the previous value of an event that comes soon: those of hot
 // keys, which also have the longest delta chains, and those of point reads. An engine never reuses an address, so no
 // entry needs invalidation. It is safe for concurrent use.
-type valueCache []cacheSlot
+type valueCache struct{ slots *atomic.Pointer[[]cacheSlot] }
 
 type cacheSlot struct {
 	// address is that of a recent entry. It spares most misses the access to the entry, which decides.
@@ -29,7 +29,13 @@ type cacheSlot struct {
 
 // newValueCache returns one of an engine's two caches.
 func newValueCache(memory membudget.Budget) valueCache {
-	return make(valueCache, memory.GetBytes(membudget.ValueCaches)/2/maxCachedValueBytes)
+	cache := valueCache{new(atomic.Pointer[[]cacheSlot])}
+	cache.resetSlots(memory)
+	return cache
+}
+
+func (c *valueCache) resetSlots(memory membudget.Budget) {
+	c.slots.Store(new(make([]cacheSlot, memory.GetBytes(membudget.ValueCaches)/2/maxCachedValueBytes)))
 }
 
 type cachedValue struct {
@@ -38,8 +44,9 @@ type cachedValue struct {
 }
 
 func (c *valueCache) getSlot(address record.Address) *cacheSlot {
-	slotIndex, _ := bits.Mul64(uint64(address)*0x9E3779B97F4A7C15, uint64(len(*c)))
-	return &(*c)[slotIndex]
+	slots := *c.slots.Load()
+	slotIndex, _ := bits.Mul64(uint64(address)*0x9E3779B97F4A7C15, uint64(len(slots)))
+	return &slots[slotIndex]
 }
 
 // getValue returns the immutable value of the record at address, or nil. A nil cache is empty.

@@ -82,7 +82,7 @@ func (k *loadedKeys) addKey(keyBytes int, head index.Head, indexRevision kv.Revi
 func (e *Engine) GetStats() storage.Stats {
 	e.mutex.Lock()
 	files, keys, usage, persisted := e.files, e.publishedKeys, e.publishedUsage, e.persisted
-	unindexedBytes := usage.createdBytes - e.indexedCreatedBytes
+	unindexedBytes, fileBytes := usage.createdBytes-e.indexedCreatedBytes, int64(e.options.FileBytes)
 	e.mutex.Unlock()
 	var dataBytes, unwrittenBytes, largestBytes, deadBytes int64
 	for _, file := range files.files {
@@ -99,7 +99,7 @@ func (e *Engine) GetStats() storage.Stats {
 		replacedBytes += int64(len(dictionary.encoded))
 	}
 	// A job copies a file and expands some of its deltas, whose bases then remain as dead records.
-	jobBytes := min(dataBytes, largestBytes+int64(e.options.FileBytes)) + max(0, dataBytes*lowSpaceDeadPercent/100-deadBytes)
+	jobBytes := min(dataBytes, largestBytes+fileBytes) + max(0, dataBytes*lowSpaceDeadPercent/100-deadBytes)
 	return storage.Stats{
 		PauseCount: e.maintenance.pacer.pauseCount.Load(), CheckpointBytes: persisted.getSizeBytes(),
 		DiskBytes: dataBytes + replacedBytes, ObsoleteBytes: e.obsoleteBytes.Load(),
