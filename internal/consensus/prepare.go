@@ -57,12 +57,27 @@ type preparationQueue struct {
 	sizeBytes    int
 }
 
-// addEntries replaces the log from the first of entries on.
-func (q *preparationQueue) addEntries(entries []*raftpb.Entry) {
+// ColdStateReporter is a StateMachine whose commands can wait for reads of the disk.
+type ColdStateReporter interface {
+	// IsStateCold reports whether they currently do, so that every entry repays its preparation. It must not block.
+	IsStateCold() bool
+}
+
+// queuePreparations replaces the log from the first of entries on.
+func (n *Node) queuePreparations(entries []*raftpb.Entry) {
+	minEntryBytes := minPreparedEntryBytes
+	if reporter, isReporter := n.config.StateMachine.(ColdStateReporter); isReporter && reporter.IsStateCold() {
+		minEntryBytes = 1
+	}
+	n.applies.preparations.addEntries(entries, minEntryBytes)
+	n.wakePrepareWorker()
+}
+
+func (q *preparationQueue) addEntries(entries []*raftpb.Entry, minEntryBytes int) {
 	q.removeRange(q.countBelow(entries[0].GetIndex()), len(q.preparations))
 	for _, entry := range entries {
 		sizeBytes := len(entry.GetData())
-		if sizeBytes >= minPreparedEntryBytes && q.sizeBytes+sizeBytes <= maxWaitingEntryBytes {
+		if sizeBytes >= minEntryBytes && q.sizeBytes+sizeBytes <= maxWaitingEntryBytes {
 			q.preparations, q.sizeBytes = append(q.preparations, &preparation{entry: entry}), q.sizeBytes+sizeBytes
 		}
 	}

@@ -15,7 +15,10 @@ import (
 type echoMachine struct {
 	StateMachine
 	batches []Batch
+	isCold  bool
 }
+
+func (m *echoMachine) IsStateCold() bool { return m.isCold }
 
 func (*echoMachine) PrepareCommands(commands [][]byte, _ int) any { return commands[0] }
 
@@ -38,7 +41,7 @@ func newRandomEntry(term, index uint64, randomBytes, zeroBytes int) *raftpb.Entr
 }
 
 func prepareEntries(n *Node, entries ...*raftpb.Entry) (preparedCount int) {
-	n.applies.preparations.addEntries(entries)
+	n.queuePreparations(entries)
 	for n.stepPrepare() {
 		preparedCount++
 	}
@@ -66,6 +69,14 @@ func TestPreparationSkipsSmallAndExpandingEntries(t *testing.T) {
 	prepareEntries(n, entries...)
 	require.Equal(t, []bool{false, true, false}, applyRun(t, n, entries...))
 	require.Zero(t, n.applies.preparations.sizeBytes)
+}
+
+func TestPreparationIncludesSmallEntriesWhileStateIsCold(t *testing.T) {
+	n := newPreparingNode()
+	n.config.StateMachine.(*echoMachine).isCold = true
+	entry := newRandomEntry(1, 1, 100, 0)
+	prepareEntries(n, entry)
+	require.Equal(t, []bool{true}, applyRun(t, n, entry))
 }
 
 func TestPreparationOfOverwrittenEntryIsDiscarded(t *testing.T) {

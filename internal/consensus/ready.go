@@ -72,8 +72,7 @@ func (n *Node) trackEntries(entries []*raftpb.Entry) {
 		n.metrics.stages.recordArrival(n.now, entry.GetIndex())
 	}
 	n.applies.unstable = append(n.applies.unstable, entries...)
-	n.applies.preparations.addEntries(entries)
-	n.wakePrepareWorker()
+	n.queuePreparations(entries)
 	err := n.quorums.TrackEntries(entries)
 	if err != nil {
 		n.fail(err)

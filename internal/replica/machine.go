@@ -47,6 +47,8 @@ type machine struct {
 	isStateDropped bool
 	// lastElapsed is the elapsed time of the last batch, or negative if none was applied since the state was loaded.
 	lastElapsed time.Duration
+	// isCold is the result of engine.IsCold after the last Apply.
+	isCold atomic.Bool
 
 	// mutex guards the samples, and engine against InstallSnapshot and close. engine is nil after close.
 	mutex       sync.Mutex
@@ -165,6 +167,7 @@ func (m *machine) Apply(batches []consensus.Batch) ([]any, error) {
 		})
 	}
 	err := applyRun()
+	m.isCold.Store(m.engine.IsCold())
 	if err == nil && len(batches) > 0 {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
@@ -176,6 +179,10 @@ func (m *machine) Apply(batches []consensus.Batch) ([]any, error) {
 func (m *machine) PrepareCommands(commands [][]byte, maxBytes int) any {
 	return m.store.PrepareCommands(commands, maxBytes)
 }
+
+var _ consensus.ColdStateReporter = (*machine)(nil)
+
+func (m *machine) IsStateCold() bool { return m.isCold.Load() }
 
 func (*machine) IsUrgentCommand(command []byte) bool { return mvcc.IsUrgentCommand(command) }
 

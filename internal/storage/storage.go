@@ -216,6 +216,8 @@ type Engine interface {
 	SetQuota(quotaBytes int64)
 	// SetOutOfSpace tells Maintain that puts are refused, so that it frees even the space that is costly to free.
 	SetOutOfSpace(isOutOfSpace bool)
+	// IsCold reports whether recent reads have waited for the disk, so that even one key repays a PrepareKeys.
+	IsCold() bool
 	// GetStats returns current sizes.
 	GetStats() Stats
 	// Close releases the engine without persisting it and does not touch its directory afterwards. Views and

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,8 +13,15 @@ const readAheadStepBytes = 128 << 10
 // StartReadAhead starts loading the bytes of mapping, a result of File.Map, from start to end. It does not wait for the
 // disk, and affects only speed.
 func StartReadAhead(mapping []byte, start, end int64) {
-	end = min(end, int64(len(mapping)))
-	for start -= start % int64(os.Getpagesize()); start < end; start += readAheadStepBytes {
-		_ = unix.Madvise(mapping[start:min(start+readAheadStepBytes, end)], unix.MADV_WILLNEED)
+	for pages := range slices.Chunk(slicePages(mapping, start, end), readAheadStepBytes) {
+		_ = unix.Madvise(pages, unix.MADV_WILLNEED)
 	}
+}
+
+// slicePages returns the part of [start, end) that is in mapping, extended to the start of its first page.
+func slicePages(mapping []byte, start, end int64) []byte {
+	if end = min(end, int64(len(mapping))); start >= end {
+		return nil
+	}
+	return mapping[start-start%int64(os.Getpagesize()) : end]
 }

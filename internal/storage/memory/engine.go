@@ -109,6 +109,8 @@ func (*engine) SetQuota(int64) {}
 
 func (*engine) SetOutOfSpace(bool) {}
 
+func (*engine) IsCold() bool { return false }
+
 func (*engine) SealDeletions() {}
 
 func (e *engine) Publish() error {

@@ -123,20 +123,28 @@ type recordLocation struct {
 	file    *dataFile
 	offset  int64
 	address record.Address
+	// requestedEnd is the result of requestFrame.
+	requestedEnd int64
 }
 
 func (l recordLocation) readRecord(output *record.Record) error {
+	if l.requestedEnd != 0 {
+		l.file.waitForFrame(l.offset, l.requestedEnd)
+	}
 	_, err := l.file.decodeRecord(l.offset, l.address, output)
 	return err
 }
 
-// prefetchRecord returns the location of the record at address, and prefetches its start if the file is in memory.
+// prefetchRecord returns the location of the record at address, and prefetches its start from memory or the disk.
 func (f *dataFile) prefetchRecord(address record.Address) (recordLocation, error) {
 	offset, err := f.findOffset(address)
-	if content := f.content.Load(); content != nil && err == nil {
+	if err != nil {
+		return recordLocation{}, err
+	}
+	if content := f.content.Load(); content != nil {
 		cpucache.PrefetchBytes((*content)[min(offset, int64(len(*content))):], prefetchedRecordBytes)
 	}
-	return recordLocation{file: f, offset: offset, address: address}, err
+	return recordLocation{file: f, offset: offset, address: address, requestedEnd: f.requestFrame(offset)}, nil
 }
 
 // readRecord decodes the record at address into output.

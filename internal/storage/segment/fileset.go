@@ -59,7 +59,7 @@ func (s *fileSet) readRecord(address record.Address, output *record.Record) erro
 	return location.readRecord(output)
 }
 
-// prefetchRecord returns the location of the record at address, and prefetches its start. It does no I/O.
+// prefetchRecord returns the location of the record at address, and prefetches its start. It waits for no I/O.
 func (s *fileSet) prefetchRecord(address record.Address) (recordLocation, error) {
 	for set := s; set != nil; set = set.next.Load() {
 		if position := set.findFile(address); position >= 0 && address < set.files[position].getEnd() {

@@ -105,6 +105,9 @@ type loader struct {
 	batchSize, nextBatchSize, batchSizeLimit int
 	// readAheadBytes, while positive, is the size of the events that may still be added to the first batches.
 	readAheadBytes int
+	// groupSize is the number of records that a worker prefetches at once. The workers of a cold store share
+	// prefetchGroupSize, because writes wait behind their reads.
+	groupSize int
 	// memory holds what is loaded ahead, and lateMemory the one task that is loaded when it is visited.
 	memory     *arena
 	lateMemory *chunkAllocator
@@ -189,6 +192,9 @@ func (l *loader) visitWhileLoading(workerCount int) {
 		l.visitTasks(l.tasks)
 		return
 	}
+	if l.groupSize = prefetchGroupSize; l.reader.engine.IsCold() {
+		l.groupSize /= workerCount
+	}
 	group := startWorkers(workerCount, len(l.tasks), l.loadAhead)
 	defer group.stopWorkers()
 	for index := 0; index < len(group.claims) && !l.isStopped; index++ {
@@ -203,7 +209,7 @@ func (l *loader) visitTasks(tasks []loadTask) {
 		task := &tasks[position]
 		if !task.isLoaded {
 			if position%prefetchGroupSize == 0 {
-				l.prefetchRecords(tasks[position:])
+				l.prefetchRecords(tasks[position:], prefetchGroupSize)
 			}
 			l.lateMemory.source.resetArena()
 			l.err = l.load(task, l.lateMemory)
@@ -220,8 +226,8 @@ func (l *loader) visitTasks(tasks []loadTask) {
 func (l *loader) loadAhead(start, end int) (err error) {
 	tasks, memory := l.tasks[start:end], &chunkAllocator{source: l.memory}
 	for position := 0; position < len(tasks) && err == nil && l.memory.usedBytes.Load() < maxArenaBytes; position++ {
-		if position%prefetchGroupSize == 0 {
-			l.prefetchRecords(tasks[position:])
+		if position%l.groupSize == 0 {
+			l.prefetchRecords(tasks[position:], l.groupSize)
 		}
 		tasks[position].isLoaded = true
 		memory.remainingTaskCount = len(tasks) - position
@@ -230,10 +236,10 @@ func (l *loader) loadAhead(start, end int) (err error) {
 	return err
 }
 
-// prefetchRecords prefetches the records of the first prefetchGroupSize tasks.
-func (l *loader) prefetchRecords(tasks []loadTask) {
+// prefetchRecords prefetches the records of the first groupSize tasks, at most prefetchGroupSize.
+func (l *loader) prefetchRecords(tasks []loadTask, groupSize int) {
 	var addresses [prefetchGroupSize]record.Address
-	for position := range min(len(tasks), prefetchGroupSize) {
+	for position := range min(len(tasks), groupSize) {
 		addresses[position] = tasks[position].address
 	}
 	l.reader.files.prefetchRecords(addresses[:])

@@ -18,6 +18,9 @@ const (
 	dictionarySuffix = ".dictionary"
 )
 
+// openWorkerCount is the number of files whose inodes and footers Open reads at once.
+const openWorkerCount = 4
+
 func isEngineFile(name string) bool {
 	return name == temporaryManifestName || slices.Contains([]string{logSuffix, packedSuffix, indexSuffix, dictionarySuffix}, filepath.Ext(name))
 }
@@ -117,19 +120,24 @@ func (e *Engine) openSealedFiles() error {
 		file.mapContent()
 		return nil
 	}
-	for _, info := range e.persisted.Files {
+	infos, workerCount := e.persisted.Files, 1
+	for _, info := range infos {
 		file := newDataFile(info.Start, info.Dictionary.dictionary)
 		file.end.Store(uint64(info.End))
 		e.files.files = append(e.files.files, file)
-		if err := openSealedFile(&file.storedFile, info.SnapshotFile); err != nil {
-			return err
-		}
-		if err := file.loadFooter(info.RecordBytes); err != nil {
-			return err
-		}
 	}
-	if e.persisted.Index.Name == "" {
-		return nil
+	if e.canReadInParallel {
+		workerCount = openWorkerCount
+	}
+	err := runWorkers(workerCount, len(infos), func(position int) error {
+		file := e.files.files[position]
+		if err := openSealedFile(&file.storedFile, infos[position].SnapshotFile); err != nil {
+			return err
+		}
+		return file.loadFooter(infos[position].RecordBytes)
+	})
+	if err != nil || e.persisted.Index.Name == "" {
+		return err
 	}
 	e.files.indexFile = new(storedFile)
 	return openSealedFile(e.files.indexFile, e.persisted.Index.SnapshotFile)

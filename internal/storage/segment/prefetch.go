@@ -17,8 +17,12 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
-// maxRetainedPrefetchCount bounds the memory that a large Prefetch leaves for reuse.
-const maxRetainedPrefetchCount = 1024
+const (
+	// maxRetainedPrefetchCount bounds the memory that a large Prefetch leaves for reuse.
+	maxRetainedPrefetchCount = 1024
+	// maxRequestedRecordCount bounds the reads that one Prefetch queues on the disk ahead of its workers.
+	maxRequestedRecordCount = 256
+)
 
 // prefetchedKey is the state of one key, with its current version if it is live.
 type prefetchedKey struct {
@@ -159,6 +163,9 @@ func (r *reader) loadTable(query storage.PrefetchQuery, maxValueBytes int) *pref
 	table.engine, table.query, table.entries = r.engine, query, slices.Grow(table.entries, keyCount)[:keyCount]
 	table.baseRevision = kv.Revision(r.engine.sharedBaseRevision.Load())
 	table.remainingBytes.Store(int64(maxValueBytes))
+	if keyCount > prefetchGroupSize && r.engine.IsCold() {
+		_ = catchFault(func() error { return r.requestRecords(query.Keys[:min(keyCount, maxRequestedRecordCount)]) })
+	}
 	// With overlapping cache misses, a key takes half the time of another task. Each worker takes whole groups.
 	workerCount := r.countWorkers(keyCount / 2)
 	// The writer repeats a failed read, and reports its error.
@@ -170,6 +177,16 @@ func (r *reader) loadTable(query storage.PrefetchQuery, maxValueBytes int) *pref
 		})
 	}
 	return table
+}
+
+// requestRecords starts reading the newest records of keys from the disk.
+func (r *reader) requestRecords(keys [][]byte) (err error) {
+	for index := 0; index < len(keys) && err == nil; index++ {
+		if head := r.keys.GetHead(keys[index]); head.IsLive {
+			_, err = r.files.prefetchRecord(head.Address)
+		}
+	}
+	return err
 }
 
 // loadEntries fills the entries in [start, end), until the current and predicted values use up table.remainingBytes.
@@ -216,6 +233,11 @@ func (r *reader) readChains(table *prefetchTable, start int, chains []deltaChain
 		if address := getLinkAddress(cursors[offset].GetHead(), table.baseRevision); address != 0 {
 			locations[offset], err = r.files.prefetchRecord(address)
 			cpucache.PrefetchValue(cache.getSlot(address))
+		}
+	}
+	for offset := range entries {
+		if location := &locations[offset]; location.requestedEnd != 0 {
+			location.requestedEnd = location.file.continueFrame(location.offset, location.requestedEnd)
 		}
 	}
 	for offset := 0; offset < len(entries) && err == nil; offset++ {

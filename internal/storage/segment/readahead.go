@@ -23,6 +23,8 @@ func (f *storedFile) startReadAhead(start, end int64) {
 type scanWindow struct {
 	// The scan began at start. The bytes up to end are requested, and the next request is due at dueOffset.
 	start, end, dueOffset int64
+	// loadedEnd is the offset up to which frames start in loaded pages.
+	loadedEnd int64
 }
 
 // advanceTo is called before each read of the scan.
@@ -35,6 +37,10 @@ func (w *scanWindow) advanceTo(file *storedFile, offset int64) {
 		windowBytes := min(2*(offset-w.start), maxReadAheadBytes)
 		file.startReadAhead(max(w.end, offset), offset+windowBytes)
 		w.end, w.dueOffset = offset+windowBytes, offset+windowBytes/2
+	}
+	if offset >= w.loadedEnd {
+		w.loadedEnd = offset + minReadAheadBytes
+		file.waitForRange(offset, w.loadedEnd+firstRequestBytes)
 	}
 }
 

@@ -27,6 +27,7 @@ type directory struct {
 	path       string
 	syncError  atomic.Pointer[error]
 	latency    latencyMeter
+	pageCache  pageCacheMonitor
 }
 
 func (d *directory) getPath(name string) string { return filepath.Join(d.path, name) }
@@ -118,6 +119,8 @@ type storedFile struct {
 	// mapping is nil until content is a mapping.
 	mapping atomic.Pointer[[]byte]
 	unmap   func() error
+	// pageCache is that of the directory. It is set before mapping.
+	pageCache *pageCacheMonitor
 	// snapshotCount is the number of snapshots that keep the file open. Engine.mutex guards it.
 	snapshotCount int
 }
@@ -130,7 +133,7 @@ func (f *storedFile) openFile(parent *directory, sizeBytes int64) error {
 	} else if err != nil {
 		return vfs.WrapDamage(err, storage.ErrCorrupt)
 	}
-	f.handle = handle
+	f.handle, f.pageCache = handle, &parent.pageCache
 	f.sizeBytes.Store(sizeBytes)
 	actualBytes, err := handle.GetSize()
 	if err == nil && actualBytes < sizeBytes {
@@ -146,7 +149,7 @@ func (f *storedFile) appendDurably(parent *directory, data []byte) error {
 		if err != nil {
 			return err
 		}
-		f.handle, f.hasher = handle, sha256.New()
+		f.handle, f.hasher, f.pageCache = handle, sha256.New(), &parent.pageCache
 	}
 	if _, err := f.handle.WriteAt(data, f.sizeBytes.Load()); err != nil {
 		return err
@@ -205,6 +208,7 @@ func (f *storedFile) readFrame(offset int64) ([]byte, error) {
 
 // readFrameBody returns the verified body of the frame at offset.
 func (f *storedFile) readFrameBody(offset int64, seed uint32) (body []byte, frameBytes int, err error) {
+	f.waitForFrame(offset, f.requestFrame(offset))
 	frame, err := f.readFrame(offset)
 	if err == nil {
 		body, frameBytes, err = record.DecodeFrame(frame, seed)

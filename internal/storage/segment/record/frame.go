@@ -10,7 +10,11 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
-const checksumBytes = 4
+const (
+	checksumBytes = 4
+	// MaxFrameHeaderBytes is what MeasureFrame reads at most.
+	MaxFrameHeaderBytes = checksumBytes + binary.MaxVarintLen64
+)
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
