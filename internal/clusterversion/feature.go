@@ -84,4 +84,6 @@ const (
 	JumpNotice = Feature(V6)
 	// IndexLeases stores the leases of keys in the index file, so that a start does not read their records.
 	IndexLeases = Feature(V6)
+	// FileSummaries ends a log file of incompressible values with its records without their values.
+	FileSummaries = Feature(V6)
 )

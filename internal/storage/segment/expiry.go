@@ -16,8 +16,12 @@ var errRunIsFull = errors.New("expiring run has reached its maximum growth")
 
 // scanRecords is fileSet.scanRecords in steps.
 func (j *job) scanRecords(start, end record.Address, visit func(*record.Record) error) error {
+	return j.scanFiles((*dataFile).scanRecords, start, end, visit)
+}
+
+func (j *job) scanFiles(scan fileScan, start, end record.Address, visit func(*record.Record) error) error {
 	var visitErr error
-	err := j.files.scanRecords(start, end, func(current *record.Record) bool {
+	err := j.files.scanFiles(scan, start, end, func(current *record.Record) bool {
 		if visitErr = visit(current); visitErr == nil {
 			visitErr = j.advanceStep()
 		}
@@ -158,7 +162,7 @@ func (j *job) scanExpiringFiles(m *manifest, position, minFileCount int) (run ex
 		file := j.files.files[position]
 		run.expired.End, run.expired.LastHeader, err = j.files.findRevisionEnd(revision, file.getEnd())
 		if err == nil {
-			err = j.scanRecords(file.start, run.expired.End, addRecord)
+			err = j.scanFiles((*dataFile).scanSummary, file.start, run.expired.End, addRecord)
 		}
 		if err != nil && !run.isCut {
 			return run, err

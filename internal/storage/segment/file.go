@@ -46,6 +46,10 @@ type dataFile struct {
 	// Likewise, mix and sealBaseRevision are for describeDataFile. Open does not restore those of a sealed file.
 	mix              valueMix
 	sealBaseRevision kv.Revision
+	// allowsSummary reports that the log file was sealed with clusterversion.FileSummaries.
+	allowsSummary bool
+	// summaryBytes is the size of the summary, or zero. It is set before a manifest names the file, and read only after that.
+	summaryBytes int64
 	// hasDeletion reports that the active log file has a tombstone.
 	hasDeletion bool
 	// filter is nil until the file is complete, and can stay so.

@@ -80,11 +80,18 @@ func (s *fileSet) prefetchRecords(addresses []record.Address) {
 
 // scanRecords visits the records with addresses in [start, end), until visit returns false.
 func (s *fileSet) scanRecords(start, end record.Address, visit func(*record.Record) bool) error {
+	return s.scanFiles((*dataFile).scanRecords, start, end, visit)
+}
+
+// fileScan is dataFile.scanRecords or dataFile.scanSummary.
+type fileScan func(file *dataFile, start, end record.Address, visit func(*record.Record) bool) (shouldContinue bool, err error)
+
+func (s *fileSet) scanFiles(scan fileScan, start, end record.Address, visit func(*record.Record) bool) error {
 	for _, file := range s.files[max(s.findFile(start), 0):] {
 		if file.start >= end {
 			break
 		}
-		if shouldContinue, err := file.scanRecords(start, end, visit); !shouldContinue {
+		if shouldContinue, err := scan(file, start, end, visit); !shouldContinue {
 			return err
 		}
 	}

@@ -29,12 +29,16 @@ func (f *dataFile) encodeFooter(table *recordTable) []byte {
 }
 
 // encodeLogTrailer returns the footer and the key filter of a sealed log file that is still in memory. A raw one gets
-// the table of a packed file, with which it can expire in place.
+// the table of a packed file, with which it can expire in place, and a summary. It sets f.summaryBytes.
 func (f *dataFile) encodeLogTrailer() ([]byte, error) {
 	var filter keyFilterBuilder
 	var table *recordTable
 	if f.mix.isRaw() {
 		table = newRecordTable(f.start)
+	}
+	var summary summaryBuilder
+	if table != nil && f.allowsSummary {
+		summary.maxBytes = int(f.getRecordBytes() / summarySizeDivisor)
 	}
 	var current record.Record
 	for address, marks := f.start, f.getMarks(); address < f.getEnd(); {
@@ -45,9 +49,13 @@ func (f *dataFile) encodeLogTrailer() ([]byte, error) {
 		if filter.addRecord(&current, marks); table != nil {
 			table.addEntry(address, int64(frameBytes))
 		}
+		summary.addRecord((*f.content.Load())[address-f.start:], len(current.Payload))
 		address += record.Address(frameBytes)
 	}
-	return filter.appendFilter(f.encodeFooter(table), f), nil
+	trailer := filter.appendFilter(f.encodeFooter(table), f)
+	complete := summary.appendSummary(trailer, f.start)
+	f.summaryBytes = int64(len(complete) - len(trailer))
+	return complete, nil
 }
 
 // footer is a decoded footer. Its table is still encoded, and can be empty.

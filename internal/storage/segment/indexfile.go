@@ -132,7 +132,7 @@ func (e *Engine) addReplayedRecords(builder *index.Loader, start record.Address)
 	}
 	return runWorkers(len(lists), len(lists), func(worker int) error {
 		share := fileSet{files: files[len(files)*worker/len(lists) : len(files)*(worker+1)/len(lists)]}
-		return share.scanRecords(start, e.log.End, func(current *record.Record) bool {
+		return share.scanFiles((*dataFile).scanSummary, start, e.log.End, func(current *record.Record) bool {
 			if current.Kind != record.EmptyRevision {
 				lists[worker].AddRecord(current)
 			}

@@ -144,7 +144,7 @@ func (b *keyFilterBuilder) appendFilter(footer []byte, file *dataFile) []byte {
 // locateFilter makes the filter of a complete file available, if it has one. footerBytes is the size of the footer.
 func (f *dataFile) locateFilter(footerBytes int) {
 	offset := f.getRecordBytes() + int64(footerBytes)
-	if rowCount := (f.sizeBytes.Load() - offset) / getFilterFrameBytes(len(f.getMarks())); rowCount > 0 {
+	if rowCount := (f.sizeBytes.Load() - f.summaryBytes - offset) / getFilterFrameBytes(len(f.getMarks())); rowCount > 0 {
 		f.filter.Store(&keyFilter{offset: offset, rowCount: int(rowCount)})
 	}
 }

@@ -18,7 +18,7 @@ const (
 	manifestName          = "MANIFEST"
 	temporaryManifestName = "MANIFEST.tmp"
 	manifestMagic         = "revstore segment"
-	// The format version names the features of the index file, which earlier releases would misread.
+	// The format version names the features of the files, which earlier releases would misread.
 	initialFormatVersion   = 1
 	lifetimesFormatVersion = 2
 	leasesFormatVersion    = 3
@@ -77,6 +77,8 @@ type dataFileInfo struct {
 	// or if that is no put.
 	DeadRecords []byte `json:",omitempty"`
 	DeadBytes   int64  `json:",omitempty"`
+	// SummaryBytes is the size of the summary that ends the file, or zero.
+	SummaryBytes int64 `json:",omitempty"`
 	// The remaining fields only guide the planning of jobs. Release c534272 omits them. IsRaw is valueMix.isRaw.
 	IsRaw bool `json:",omitempty"`
 	// SealBaseRevision is the base revision at which a log file was sealed.
@@ -112,7 +114,7 @@ func (f *storedFile) describeFile() storage.SnapshotFile {
 
 func (f *dataFile) describeDataFile() dataFileInfo {
 	return dataFileInfo{
-		SnapshotFile: f.describeFile(), Start: f.start, End: f.getEnd(), RecordBytes: f.getRecordBytes(),
+		SnapshotFile: f.describeFile(), Start: f.start, End: f.getEnd(), RecordBytes: f.getRecordBytes(), SummaryBytes: f.summaryBytes,
 		Dictionary: dictionaryReference{f.dictionary}, IsRaw: f.mix.isRaw(), SealBaseRevision: f.sealBaseRevision,
 	}
 }
@@ -180,7 +182,7 @@ func (d *directory) writeManifest(m *manifest) error {
 		return err
 	}
 	formatVersion := uint64(initialFormatVersion)
-	if m.Index.HasLeases {
+	if m.Index.HasLeases || slices.ContainsFunc(m.Files, func(file dataFileInfo) bool { return file.SummaryBytes > 0 }) {
 		formatVersion = leasesFormatVersion
 	} else if m.Index.HasLifetimes {
 		formatVersion = lifetimesFormatVersion

@@ -124,6 +124,7 @@ func (e *Engine) openSealedFiles() error {
 	for _, info := range infos {
 		file := newDataFile(info.Start, info.Dictionary.dictionary)
 		file.end.Store(uint64(info.End))
+		file.summaryBytes = info.SummaryBytes
 		e.files.files = append(e.files.files, file)
 	}
 	if e.canReadInParallel {

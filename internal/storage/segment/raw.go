@@ -76,7 +76,7 @@ func (j *job) expireRawFiles(start, end int) error {
 	files := j.files.files
 	expired := expiredPrefix{End: files[end-1].getEnd(), LastHeader: files[end-1].lastHeader}
 	var deadAddresses, deltaAddresses []record.Address
-	err := j.scanRecords(files[start].start, expired.End, func(current *record.Record) error {
+	err := j.scanFiles((*dataFile).scanSummary, files[start].start, expired.End, func(current *record.Record) error {
 		if current.Kind != record.Create && current.PreviousAddress != 0 {
 			deadAddresses = append(deadAddresses, current.PreviousAddress)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
@@ -62,6 +63,7 @@ func measureWindows(b *testing.B, workload windowWorkload) {
 	engine, err := options.Open(countingFS{writtenBytes: writtenBytes}, b.TempDir())
 	require.NoError(b, err)
 	defer engine.Close()
+	engine.SetClusterVersion(clusterversion.Max)
 	run := windowRun{Engine: engine.(*Engine), test: b}
 	workload.preloadObjects(run.applyWrite)
 	run.runMaintenance()

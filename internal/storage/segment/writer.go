@@ -227,7 +227,8 @@ func (w *writer) replaceFullLogFile() (err error) {
 
 // startLogFile seals the active log file, or drops it if it is empty, and starts the next.
 func (w *writer) startLogFile(next *dictionary) {
-	w.files.getActiveFile().sealBaseRevision = w.retention.BaseRevision
+	sealed := w.files.getActiveFile()
+	sealed.sealBaseRevision, sealed.allowsSummary = w.retention.BaseRevision, w.clusterVersion.Has(clusterversion.FileSummaries)
 	w.fileSizeShift.Store(int32(w.computeFileSizeShift()))
 	active := newLogFile(w.log.End, next)
 	w.engine.replaceFiles(func(set *fileSet) []*storedFile {

@@ -160,6 +160,11 @@ func (r *Record) Decode(data []byte, address Address, dictionary *Dictionary) (f
 	if err != nil {
 		return 0, err
 	}
+	return frameBytes, r.DecodeBody(body, 0, address, dictionary)
+}
+
+// DecodeBody is Decode for the body of a verified frame, without the last omittedBytes of its payload.
+func (r *Record) DecodeBody(body []byte, omittedBytes int, address Address, dictionary *Dictionary) error {
 	decoder := NewDecoder(body)
 	flags := decoder.ReadUvarint()
 	*r = Record{Address: address, Kind: Kind(flags & kindMask), Encoding: Encoding(flags >> encodingShift & encodingMask)}
@@ -189,18 +194,18 @@ func (r *Record) Decode(data []byte, address Address, dictionary *Dictionary) (f
 	if flags&hasKeyPrefixFlag != 0 {
 		r.keyNumber, r.keyPrefixBytes = decoder.ReadUvarint(), decoder.ReadUvarint()
 		if r.keyNumber >= uint64(len(dictionary.Keys)) || r.keyPrefixBytes > uint64(len(dictionary.Keys[r.keyNumber])) {
-			return 0, fmt.Errorf("dictionary has no key %d of %d bytes: %w", r.keyNumber, r.keyPrefixBytes, storage.ErrCorrupt)
+			return fmt.Errorf("dictionary has no key %d of %d bytes: %w", r.keyNumber, r.keyPrefixBytes, storage.ErrCorrupt)
 		}
 	}
 	r.keySuffix = decoder.ReadBytes(decoder.ReadUvarint())
 	r.Payload = decoder.ReadBytes(uint64(decoder.GetRemainingBytes()))
 	r.ValueBytes = int(valueBytes)
 	if r.Encoding > FromPrevious || valueBytes > math.MaxInt32 || (!r.IsPut() && r.Encoding != Raw) ||
-		(r.Encoding == Raw && r.ValueBytes != len(r.Payload)) {
-		return 0, fmt.Errorf("record has kind %d, encoding %d, value length %d and payload length %d: %w",
-			r.Kind, r.Encoding, valueBytes, len(r.Payload), storage.ErrCorrupt)
+		(r.Encoding == Raw && r.ValueBytes != len(r.Payload)+omittedBytes) {
+		return fmt.Errorf("record has kind %d, encoding %d, value length %d and payload length %d: %w",
+			r.Kind, r.Encoding, valueBytes, len(r.Payload)+omittedBytes, storage.ErrCorrupt)
 	}
-	return frameBytes, decoder.GetError()
+	return decoder.GetError()
 }
 
 // readLink reads an address that is stored as a positive distance below origin.
