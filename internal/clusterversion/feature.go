@@ -86,4 +86,6 @@ const (
 	IndexLeases = Feature(V6)
 	// FileSummaries ends a log file of incompressible values with its records without their values.
 	FileSummaries = Feature(V6)
+	// SharedRecords lets followers send their records to each other, which the leader then omits.
+	SharedRecords = Feature(V6)
 )

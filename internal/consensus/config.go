@@ -70,6 +70,8 @@ type Config struct {
 	KeepsClients bool
 	// RetainedLogBytes is the size of the log tail kept for members that fall behind.
 	RetainedLogBytes int64
+	// MinSharedBytes is the size from which a forward is also sent to the other followers. Zero selects the default.
+	MinSharedBytes int
 	// Memory and Admission bound the pending proposals.
 	Memory    membudget.Budget
 	Admission *admission.Controller

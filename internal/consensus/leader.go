@@ -9,6 +9,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/consensus/absence"
 	"github.com/voskar-cloud/revstore/internal/consensus/catchup"
+	"github.com/voskar-cloud/revstore/internal/consensus/dissemination"
 	"github.com/voskar-cloud/revstore/internal/consensus/election"
 	"github.com/voskar-cloud/revstore/internal/consensus/proposal"
 	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
@@ -39,8 +40,9 @@ type leadership struct {
 	resendTimes map[uint64]time.Duration
 	// transmissionExpiry is the time until which Raft's own quorum check, which sees only complete responses, is suspended.
 	transmissionExpiry time.Duration
-	// proposers holds the followers that have forwarded proposals.
-	proposers map[uint64]proposerState
+	ledger             dissemination.Ledger
+	// proposedIndex is that of the last entry of appendRecords, which Node.lastIndex reaches only with the next Ready.
+	proposedIndex uint64
 	// entryBuffer is reused for the data of each entry, which Raft copies.
 	entryBuffer []byte
 	// lastChangeIndex must be applied before the next membership change is appended.
@@ -62,7 +64,6 @@ func (n *Node) startLeadership() {
 		catchUps:         map[uint64]*catchup.Stream{},
 		streamedIndexes:  map[uint64]uint64{},
 		sequencer:        proposal.NewSequencer(n.config.StateMachine.IsUrgentCommand),
-		proposers:        map[uint64]proposerState{},
 		lastChangeIndex:  n.lastIndex,
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/consensus/absence"
+	"github.com/voskar-cloud/revstore/internal/consensus/dissemination"
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/consensus/outlier"
 	"github.com/voskar-cloud/revstore/internal/consensus/proposal"
@@ -31,8 +32,11 @@ const (
 	messageForward
 	messageControl
 	messageGossip
-	// messagePartialAppend is an append without the records of its receiver.
+	// messagePartialAppend is an append without the records that its receiver has.
 	messagePartialAppend messageKind = 6
+	// messageSharedForward is a forward that names the other receivers of its records, which get messageRecords.
+	messageSharedForward messageKind = 7
+	messageRecords       messageKind = 8
 )
 
 // message is a decoded peer message. Only the fields that belong to its kind are set.
@@ -41,11 +45,13 @@ type message struct {
 	// unixNanos is the sender's wall clock.
 	unixNanos int64
 	raft      *raftpb.Message
-	omission  omission
-	forward   proposal.Forward
-	control   control
-	gossip    []byte
-	probe     *outlier.Probe
+	partial   dissemination.Partial
+	// forward has only its Records in messageRecords.
+	forward     proposal.Forward
+	receiverIDs []uint64
+	control     control
+	gossip      []byte
+	probe       *outlier.Probe
 	// incarnations is the sender's rejoin.Incarnations, in Raft's messages, probes and reports.
 	incarnations []byte
 }
@@ -85,6 +91,10 @@ type control struct {
 	CommitEpoch uint64 `json:"commitEpoch,omitempty"`
 	// Published is the sender's last publication, while it has no leader or waits for a jump.
 	Published *publication `json:"published,omitempty"`
+	// IsSubscribing asks another follower for the records of its large forwards.
+	IsSubscribing bool `json:"isSubscribing,omitempty"`
+	// MissingRecords asks the leader for records that it has omitted, and that their proposer has not delivered.
+	MissingRecords *recordRequest `json:"missingRecords,omitempty"`
 	// AppliedEpoch accompanies every other field, and is the epoch of the sender's last applied entry.
 	AppliedEpoch uint64 `json:"appliedEpoch,omitempty"`
 }
@@ -101,14 +111,15 @@ func decodeMessage(data []byte) (message, error) {
 		decoded.raft = new(raftpb.Message)
 		err = proto.Unmarshal(body, decoded.raft)
 	case messagePartialAppend:
-		decoded.raft, decoded.omission, err = decodePartialAppend(body)
-	case messageForward:
-		if len(body) < forwardHeaderBytes {
-			return message{}, logentry.ErrTruncated
+		decoded.raft, decoded.partial, err = dissemination.DecodePartial(body)
+	case messageForward, messageSharedForward:
+		decoded.forward, decoded.receiverIDs, err = decodeForward(body, decoded.kind == messageSharedForward)
+	case messageRecords:
+		// Each record is released by itself.
+		decoded.forward.Records, err = logentry.DecodeRecords(body)
+		for index := range decoded.forward.Records {
+			decoded.forward.Records[index].Payload = bytes.Clone(decoded.forward.Records[index].Payload)
 		}
-		decoded.forward.Term = binary.LittleEndian.Uint64(body)
-		decoded.forward.MinSequence = binary.LittleEndian.Uint64(body[8:])
-		decoded.forward.Records, err = logentry.DecodeRecords(bytes.Clone(body[forwardHeaderBytes:]))
 	case messageControl:
 		// Decoding into decoded would move every message to the heap.
 		var content control
@@ -126,6 +137,25 @@ func decodeMessage(data []byte) (message, error) {
 		decoded.incarnations = getIncarnations(decoded.raft)
 	}
 	return decoded, err
+}
+
+func decodeForward(body []byte, hasReceivers bool) (forward proposal.Forward, receiverIDs []uint64, err error) {
+	if len(body) < forwardHeaderBytes {
+		return forward, nil, logentry.ErrTruncated
+	}
+	forward.Term, forward.MinSequence = binary.LittleEndian.Uint64(body), binary.LittleEndian.Uint64(body[8:])
+	body = body[forwardHeaderBytes:]
+	if hasReceivers {
+		if len(body) < 4 || (len(body)-4)/8 < int(binary.LittleEndian.Uint32(body)) {
+			return forward, nil, logentry.ErrTruncated
+		}
+		receiverIDs, body = make([]uint64, binary.LittleEndian.Uint32(body)), body[4:]
+		for index := range receiverIDs {
+			receiverIDs[index], body = binary.LittleEndian.Uint64(body), body[8:]
+		}
+	}
+	forward.Records, err = logentry.DecodeRecords(bytes.Clone(body))
+	return forward, receiverIDs, err
 }
 
 // beginMessage returns the reused send buffer, holding a message header.
@@ -166,13 +196,8 @@ func (n *Node) sendRaft(raftMessage *raftpb.Message) (isSent bool) {
 	return isSent
 }
 
-func (n *Node) sendForward(forward proposal.Forward) {
-	buffer := binary.LittleEndian.AppendUint64(n.beginMessage(messageForward), forward.Term)
-	buffer = binary.LittleEndian.AppendUint64(buffer, forward.MinSequence)
-	for index := range forward.Records {
-		buffer = logentry.AppendRecord(buffer, &forward.Records[index])
-	}
-	n.sendMessage(n.leaderID, buffer)
+func (n *Node) beginForward(kind messageKind, forward proposal.Forward) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(n.beginMessage(kind), forward.Term), forward.MinSequence)
 }
 
 func (n *Node) broadcastControl(content control) {

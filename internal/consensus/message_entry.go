@@ -17,8 +17,8 @@ const (
 
 // sendSingleEntry sends a message with one entry, without a copy of its data.
 func (n *Node) sendSingleEntry(request *raftpb.Message) (isSent bool) {
-	if start, end := n.findOmittedRecords(request); end-start >= minOmittedBytes {
-		return n.sendWithoutRecords(request, start, end)
+	if omission := n.omitRecords(request); omission.OmittedBytes >= n.getMinOmittedBytes() {
+		return n.sendPartialAppend(request, omission)
 	}
 	data := request.GetEntries()[0].GetData()
 	if len(data) < minUncopiedEntryBytes {

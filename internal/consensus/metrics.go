@@ -19,7 +19,7 @@ type metrics struct {
 	isOverloaded                                       prometheus.Gauge
 	takeovers                                          prometheus.Counter
 	slowCauses                                         map[outlier.Cause]prometheus.Gauge
-	omittedBytes                                       prometheus.Counter
+	omittedBytes, requestedBytes                       prometheus.Counter
 	stages                                             *stageTimer
 	lastLeaderTerm                                     uint64
 }
@@ -62,8 +62,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		preparedCommands:   newCounter("revstore_prepared_commands_total", "Commands that were prepared before the serial apply step."),
 		catchUpEntries:     newCounter("revstore_catch_up_entries_total", "Entries that were sent to followers far behind."),
 		previewedResults:   newCounter("revstore_renewals_before_apply_total", "Renewals that were answered while earlier entries waited for apply."),
-		droppedAppends:     newCounter("revstore_dropped_appends_total", "Appends that were dropped because an earlier one could not be sent."),
-		omittedBytes:       newCounter("revstore_omitted_record_bytes_total", "Bytes of entries that were not sent back to their proposer."),
+		droppedAppends:     newCounter("revstore_dropped_appends_total", "Appends that were dropped because an earlier one could not be sent or restored."),
+		omittedBytes:       newCounter("revstore_omitted_record_bytes_total", "Bytes of entries that were not sent to followers that had them."),
+		requestedBytes:     newCounter("revstore_requested_record_bytes_total", "Omitted bytes that followers had to request after all."),
 		leaderChanges:      newCounter("etcd_server_leader_changes_seen_total", "Terms in which this member has known a leader."),
 		installedSnapshots: newCounter("revstore_snapshots_installed_total", "Snapshots installed from other members."),
 		hasLeader:          newGauge("etcd_server_has_leader", "1 if this member knows a leader."),

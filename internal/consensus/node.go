@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"slices"
@@ -37,8 +38,8 @@ type Node struct {
 	// These are set by SetCanJump and RecordShedCall.
 	canJump, hasShedCall atomic.Bool
 	logEnd               logEnd
-	// omitsRecords is set by SetOmitsRecords.
-	omitsRecords atomic.Bool
+	// These are set by SetOmitsRecords.
+	omitsRecords, sharesRecords atomic.Bool
 	// forgottenMembers is the result of Config.ListForgottenMembers at an unverified start.
 	forgottenMembers []string
 	// proposerID identifies this process in records and read requests.
@@ -85,7 +86,8 @@ type Node struct {
 	clocks    *clocksync.Tracker
 	outliers  *outlier.Judge
 
-	incarnations incarnationState
+	incarnations  incarnationState
+	dissemination disseminationState
 	// isTrustUnsynced lasts from the end of recovery until the log has recorded that it is complete.
 	isTrustUnsynced bool
 
@@ -117,6 +119,7 @@ func (s signal) notify() {
 
 // New returns a Node that continues from config.State and config.Log.
 func New(config Config) (*Node, error) {
+	config.MinSharedBytes = cmp.Or(config.MinSharedBytes, defaultMinSharedBytes)
 	n := &Node{
 		id:                config.MemberID,
 		config:            config,
@@ -230,17 +233,27 @@ func (n *Node) Receive(from uint64, encodedMessages [][]byte) {
 		}
 		n.outliers.RecordTraffic(n.now, from, true)
 		for index := range messages {
-			if n.isMessageGivenUp(from, &messages[index]) {
-				continue
-			}
-			if n.isSoleVoter {
-				n.checkSoleVoter(from, &messages[index])
-			}
-			if n.failure == nil {
-				n.handleMessage(from, &messages[index])
+			if isAppend(&messages[index]) {
+				n.receiveAppend(from, &messages[index])
+			} else {
+				n.deliverMessage(from, &messages[index])
 			}
 		}
+		n.releaseAppends()
 	})
+}
+
+// deliverMessage handles received unless its sender is excluded.
+func (n *Node) deliverMessage(from uint64, received *message) {
+	if n.applied.Membership.IsRemoved(from) || n.isMessageGivenUp(from, received) {
+		return
+	}
+	if n.isSoleVoter {
+		n.checkSoleVoter(from, received)
+	}
+	if n.failure == nil {
+		n.handleMessage(from, received)
+	}
 }
 
 func (n *Node) handleMessage(from uint64, received *message) {
@@ -256,13 +269,15 @@ func (n *Node) handleMessage(from uint64, received *message) {
 		n.outliers.HandleProbe(n.now, from, received.probe)
 	case received.kind == messageRaft:
 		n.handleRaftMessage(from, received.raft)
-	case received.kind == messagePartialAppend:
-		if n.restoreRecords(received.raft.GetEntries()[0], &received.omission) {
-			n.handleRaftMessage(from, received.raft)
-		}
-	case received.kind == messageForward:
-		n.recordProposer(from, received.forward.Records)
+	case received.kind == messageForward, received.kind == messageSharedForward:
+		n.setHolders(received.forward.Records, from, received.receiverIDs)
 		n.acceptForward(received.forward)
+	case received.kind == messageRecords:
+		n.addRecords(from, received.forward.Records)
+	case received.control.IsSubscribing:
+		n.dissemination.subscriptions.AddSubscriber(n.now, from)
+	case received.control.MissingRecords != nil && n.leadership != nil:
+		n.handleRecordRequest(from, received.control.MissingRecords)
 	case received.control.Probe != nil:
 		n.handleProbe(from, *received.control.Probe)
 	case received.control.Report != nil:

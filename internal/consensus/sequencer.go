@@ -75,5 +75,6 @@ func (n *Node) appendRecords(records []logentry.Record) bool {
 	}
 	n.leadership.lastEntryTime = n.now
 	n.recordAppendedEntry(records)
+	n.recordHolders(records, len(n.leadership.entryBuffer))
 	return true
 }

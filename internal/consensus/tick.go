@@ -25,6 +25,7 @@ func (n *Node) stepTick() bool {
 		n.ticks = tickState{lastTime: n.now}
 		n.metrics.failedProposals.Add(float64(n.proposals.CheckTimeouts(n.now, n.term, n.isLeaderOverdue())))
 		n.reads.CheckTimeouts(n.now, n.isLeaderOverdue())
+		n.tickDissemination()
 		n.tickLookahead()
 		n.tickCheckpoints()
 		n.tickFetch()
@@ -68,7 +69,7 @@ func (n *Node) scheduleTick() {
 
 // isIdle reports whether a tick would neither retry anything soon nor change the status.
 func (n *Node) isIdle() bool {
-	return n.leaderID != raft.None && n.recovery.IsTrusted() && n.fetch.minIndex == 0 &&
+	return n.leaderID != raft.None && n.recovery.IsTrusted() && n.fetch.minIndex == 0 && len(n.dissemination.held) == 0 &&
 		n.proposals.GetPendingCount() == 0 && n.GetStatus().AppliedIndex == n.lastIndex
 }
 

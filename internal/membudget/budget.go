@@ -81,6 +81,16 @@ func (b Budget) GetBytes(share Share) int {
 	return int(min(int64(b)/shares[share].divisor, shares[share].maxBytes))
 }
 
+// GetMaxSharedRecordBytes returns the limit on the records that a follower has received ahead of their entries. It takes
+// only what the shares leave once they reach their maxima.
+func (b Budget) GetMaxSharedRecordBytes() int {
+	const minBudget, divisor, maxBytes = 2 << 30, 16, 128 << 20
+	if b == Ample {
+		return maxBytes
+	}
+	return int(min(max(b-minBudget, 0)/divisor, maxBytes))
+}
+
 // GetMaxCallCount returns the limit on streams, and that on unary calls with a goroutine. A call's stacks and buffers take
 // about a tenth of its part of the budget.
 func (b Budget) GetMaxCallCount() int {

@@ -8,7 +8,7 @@ import (
 
 func TestSharesLeaveOneQuarterOfEveryBudget(t *testing.T) {
 	for budget := MinBudget; budget < 1<<40; budget += budget / 3 {
-		totalBytes := 0
+		totalBytes := budget.GetMaxSharedRecordBytes()
 		for share := range shareCount {
 			require.Positive(t, budget.GetBytes(share))
 			require.LessOrEqual(t, budget.GetBytes(share), Ample.GetBytes(share))

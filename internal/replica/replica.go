@@ -94,6 +94,7 @@ type Config struct {
 	HeartbeatInterval time.Duration
 	ElectionTimeout   time.Duration
 	RetainedLogBytes  int64
+	MinSharedBytes    int
 	LogSegmentBytes   int64
 	Memory            membudget.Budget
 	Admission         *admission.Controller
@@ -223,6 +224,7 @@ func (r *Replica) open() (err error) {
 		KeepsClients:      r.config.KeepsClients,
 		ReadCPUTime:       r.config.ReadCPUTime,
 		RetainedLogBytes:  r.config.RetainedLogBytes,
+		MinSharedBytes:    r.config.MinSharedBytes,
 		Memory:            r.config.Memory,
 		Admission:         r.config.Admission,
 		ReceiveGossip:     r.receiveGossip,

@@ -101,7 +101,8 @@ func (r *Replica) Tick() {
 	// A migration takes its revisions from etcd.
 	r.node.SetCanJump(r.GetStore().GetClusterVersion().Has(clusterversion.JumpNotice) && !r.GetStore().IsMigrating())
 	r.log.AllowStopRecord(r.GetStore().GetClusterVersion().Has(clusterversion.StopRecord))
-	r.node.SetOmitsRecords(r.GetStore().GetClusterVersion().Has(clusterversion.PartialAppends))
+	version := r.GetStore().GetClusterVersion()
+	r.node.SetOmitsRecords(version.Has(clusterversion.PartialAppends), version.Has(clusterversion.SharedRecords))
 	r.updateProblems(view)
 	r.erasePurgedData()
 	r.updateClusterVersion(view)

@@ -101,6 +101,8 @@ type settings struct {
 	retainedLogBytes            int64
 	logSegmentBytes             int64
 	windowCount                 int
+	// minSharedBytes is that field of consensus.Config.
+	minSharedBytes int
 	// assumesNoSnapshots sets that option on all members, and leaves out the faults that it excludes.
 	assumesNoSnapshots bool
 	hasPriorities      bool
@@ -142,6 +144,7 @@ func newCluster(seed uint64, trace io.Writer) *cluster {
 		retention:        c.drawDuration(500*time.Millisecond, 16*time.Second),
 		retainedLogBytes: 256 << c.random.IntN(10),
 		logSegmentBytes:  4 << 10,
+		minSharedBytes:   []int{0, 0, 1, 0, 0, 100}[seed%6],
 	}
 	c.network = network{
 		cluster: c, blockCounts: map[link]int{}, discardCounts: map[link]int{}, arrivalTimes: map[link]time.Duration{},

@@ -212,7 +212,7 @@ func (p *process) buildConfig(identity *bootstrap.Identity, directory string) re
 			}
 			return &observedEngine{Engine: engine, process: p}, nil
 		},
-		RetainedLogBytes: c.retainedLogBytes, LogSegmentBytes: c.logSegmentBytes,
+		RetainedLogBytes: c.retainedLogBytes, LogSegmentBytes: c.logSegmentBytes, MinSharedBytes: c.minSharedBytes,
 		LeaderPriority: m.leaderPriority, KeepsClients: m.keepsClients,
 		Admission: watchConfig.Admission,
 		Watch:     watchConfig,

@@ -18,9 +18,10 @@ import (
 // The byte layouts in this file are specified in docs/formats/consensus.md.
 const (
 	entryFormatVersion = 1
-	entryHeaderBytes   = 1 + 8 + 8
 	recordHeaderBytes  = 8 + 8 + 1 + 4
 
+	// HeaderBytes is the offset of the first record in an entry's data.
+	HeaderBytes = 1 + 8 + 8
 	// MinCompressedBytes is the command size below which compression saves too little to pay for itself.
 	MinCompressedBytes = 256
 )
@@ -45,7 +46,12 @@ type Record struct {
 	Sequence   uint64
 	Kind       Kind
 	Payload    []byte
+	// Holders is not encoded. The leader sets it, to the same value for all records of one forward.
+	Holders *Holders
 }
+
+// Holders lists the followers that have a record before it is in an entry.
+type Holders struct{ IDs []uint64 }
 
 // Stamp is the leader's reading of time when it created an entry.
 type Stamp struct {
@@ -115,6 +121,22 @@ func AppendRecord(buffer []byte, r *Record) []byte {
 	return append(buffer, r.Payload...)
 }
 
+// SumEncodedBytes returns the number of bytes that AppendRecords appends.
+func SumEncodedBytes(records []Record) (totalBytes int) {
+	for index := range records {
+		totalBytes += records[index].GetEncodedBytes()
+	}
+	return totalBytes
+}
+
+// AppendRecords appends the encoding of records to buffer.
+func AppendRecords(buffer []byte, records []Record) []byte {
+	for index := range records {
+		buffer = AppendRecord(buffer, &records[index])
+	}
+	return buffer
+}
+
 // measureRecord returns the size of the record with whose header data starts.
 func measureRecord(data []byte) int {
 	return recordHeaderBytes + int(binary.LittleEndian.Uint32(data[17:]))
@@ -147,18 +169,6 @@ func DecodeRecords(data []byte) ([]Record, error) {
 	return records, nil
 }
 
-// FindProposerRecords returns the range of the first consecutive records of proposerID in a result of EncodeData.
-func FindProposerRecords(data []byte, proposerID uint64) (start, end int) {
-	start = entryHeaderBytes
-	for start < len(data) && binary.LittleEndian.Uint64(data[start:]) != proposerID {
-		start += measureRecord(data[start:])
-	}
-	for end = start; end < len(data) && binary.LittleEndian.Uint64(data[end:]) == proposerID; {
-		end += measureRecord(data[end:])
-	}
-	return start, end
-}
-
 // EncodeData returns the data of an entry.
 func EncodeData(entryStamp Stamp, records []Record) []byte {
 	return AppendData(nil, entryStamp, records)
@@ -166,17 +176,10 @@ func EncodeData(entryStamp Stamp, records []Record) []byte {
 
 // AppendData appends the data of an entry to buffer.
 func AppendData(buffer []byte, entryStamp Stamp, records []Record) []byte {
-	sizeBytes := entryHeaderBytes
-	for index := range records {
-		sizeBytes += records[index].GetEncodedBytes()
-	}
-	data := append(slices.Grow(buffer, sizeBytes), entryFormatVersion)
+	data := append(slices.Grow(buffer, HeaderBytes+SumEncodedBytes(records)), entryFormatVersion)
 	data = binary.LittleEndian.AppendUint64(data, uint64(entryStamp.UnixNanos))
 	data = binary.LittleEndian.AppendUint64(data, uint64(entryStamp.LeaderUptime))
-	for index := range records {
-		data = AppendRecord(data, &records[index])
-	}
-	return data
+	return AppendRecords(data, records)
 }
 
 // DecodeEntry returns the content of an entry. The empty entry that starts a term has a zero stamp.
@@ -195,10 +198,10 @@ func DecodeEntry(entry *raftpb.Entry) (Stamp, []Record, error) {
 		return Stamp{}, nil, nil
 	case data[0] != entryFormatVersion:
 		return Stamp{}, nil, fmt.Errorf("entry format version %d, expected %d", data[0], entryFormatVersion)
-	case len(data) < entryHeaderBytes:
+	case len(data) < HeaderBytes:
 		return Stamp{}, nil, ErrTruncated
 	}
-	records, err := DecodeRecords(data[entryHeaderBytes:])
+	records, err := DecodeRecords(data[HeaderBytes:])
 	return Stamp{
 		UnixNanos:    int64(binary.LittleEndian.Uint64(data[1:])),
 		LeaderUptime: time.Duration(binary.LittleEndian.Uint64(data[9:])),

@@ -63,6 +63,8 @@ type Forward struct {
 	// MinSequence is the proposer's lowest pending sequence number. It will never resend a lower one.
 	MinSequence uint64
 	Records     []logentry.Record
+	// HasRepetition reports that the leader was sent one of Records before. Only the proposer knows that.
+	HasRepetition bool
 }
 
 // Result is the outcome of applying a local proposal.
@@ -196,7 +198,7 @@ func (q *Queue) SendForwards(now time.Duration, term, lastIndex uint64, send fun
 		return
 	}
 	q.forwardIndex, q.forwardTime = lastIndex, now
-	sizeBytes, pausedCount := 0, 0
+	sizeBytes, pausedCount, hasRepetition := 0, 0, false
 	for index, sequence := range q.unsentSequences {
 		switch pending := q.findIncomplete(sequence); {
 		case pending == nil:
@@ -204,6 +206,7 @@ func (q *Queue) SendForwards(now time.Duration, term, lastIndex uint64, send fun
 			q.unsentSequences[pausedCount] = sequence
 			pausedCount++
 		case pending.sentTerm == 0 || pending.sentTerm == term:
+			hasRepetition = hasRepetition || pending.sentTerm == term
 			pending.isUnsent, pending.sentTerm, pending.sentTime = false, term, now
 			q.records = append(q.records, pending.Record)
 			sizeBytes += pending.GetEncodedBytes()
@@ -211,9 +214,9 @@ func (q *Queue) SendForwards(now time.Duration, term, lastIndex uint64, send fun
 			pending.isUnsent = false
 		}
 		if len(q.records) > 0 && (sizeBytes >= maxForwardBytes || index == len(q.unsentSequences)-1) {
-			send(Forward{Term: term, MinSequence: q.pending[0].Sequence, Records: q.records})
+			send(Forward{Term: term, MinSequence: q.pending[0].Sequence, Records: q.records, HasRepetition: hasRepetition})
 			clear(q.records)
-			q.records, sizeBytes = q.records[:0], 0
+			q.records, sizeBytes, hasRepetition = q.records[:0], 0, false
 		}
 	}
 	q.unsentSequences = q.unsentSequences[:pausedCount]
