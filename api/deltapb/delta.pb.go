@@ -383,9 +383,14 @@ type SubscribeResponse struct {
 	Omission *Omission `protobuf:"bytes,7,opt,name=omission,proto3" json:"omission,omitempty"`
 	// Only for a proxy: an encoded revstore.access.State, in the first response and whenever the users and roles have
 	// changed. It is at least as new as the other fields.
-	Access        []byte `protobuf:"bytes,15,opt,name=access,proto3" json:"access,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Access []byte `protobuf:"bytes,15,opt,name=access,proto3" json:"access,omitempty"`
+	// Only for a client that has opened stripes: the events are those of the next message of each of these, in this order.
+	StripeIndexes []uint32 `protobuf:"varint,16,rep,packed,name=stripe_indexes,json=stripeIndexes,proto3" json:"stripe_indexes,omitempty"`
+	// Only for a client that has asked for it: the size of the value that each event lacks, or zero. It can be shorter
+	// than the events. The client reads those values from any member.
+	OmittedValueSizes []uint32 `protobuf:"varint,17,rep,packed,name=omitted_value_sizes,json=omittedValueSizes,proto3" json:"omitted_value_sizes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SubscribeResponse) Reset() {
@@ -477,6 +482,20 @@ func (x *SubscribeResponse) GetOmission() *Omission {
 func (x *SubscribeResponse) GetAccess() []byte {
 	if x != nil {
 		return x.Access
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetStripeIndexes() []uint32 {
+	if x != nil {
+		return x.StripeIndexes
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetOmittedValueSizes() []uint32 {
+	if x != nil {
+		return x.OmittedValueSizes
 	}
 	return nil
 }
@@ -615,7 +634,9 @@ type ServerState struct {
 	// A random id of 8 bytes for each proxy between the client and the member. A proxy refuses a server that lists its own.
 	ProxyPath []byte `protobuf:"bytes,13,opt,name=proxy_path,json=proxyPath,proto3" json:"proxy_path,omitempty"`
 	// The server is a member that is much slower than others, to which its clients should move.
-	IsSlow        bool `protobuf:"varint,20,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	IsSlow bool `protobuf:"varint,20,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	// The number of the server's subscriptions that have stripes, which is a measure of its load.
+	StripedCount  uint32 `protobuf:"varint,21,opt,name=striped_count,json=stripedCount,proto3" json:"striped_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,6 +767,13 @@ func (x *ServerState) GetIsSlow() bool {
 		return x.IsSlow
 	}
 	return false
+}
+
+func (x *ServerState) GetStripedCount() uint32 {
+	if x != nil {
+		return x.StripedCount
+	}
+	return 0
 }
 
 type ReadEventsRequest struct {
@@ -1164,7 +1192,7 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\x11accepts_omissions\x18\x05 \x01(\bR\x10acceptsOmissions\x12)\n" +
 	"\x10omitted_revision\x18\x06 \x01(\x03R\x0fomittedRevision\x12\x19\n" +
 	"\bprobe_id\x18\a \x01(\x04R\aprobeId\x12#\n" +
-	"\rread_revision\x18\b \x01(\x03R\freadRevision\"\xd4\x02\n" +
+	"\rread_revision\x18\b \x01(\x03R\freadRevision\"\xab\x03\n" +
 	"\x11SubscribeResponse\x12\x16\n" +
 	"\x06events\x18\x01 \x03(\fR\x06events\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x17\n" +
@@ -1175,13 +1203,15 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\x0fis_intermediate\x18\x06 \x01(\bR\x0eisIntermediate\x12#\n" +
 	"\rread_revision\x18\b \x01(\x03R\freadRevision\x127\n" +
 	"\bomission\x18\a \x01(\v2\x1b.revstore.delta.v1.OmissionR\bomission\x12\x16\n" +
-	"\x06access\x18\x0f \x01(\fR\x06access\"C\n" +
+	"\x06access\x18\x0f \x01(\fR\x06access\x12%\n" +
+	"\x0estripe_indexes\x18\x10 \x03(\rR\rstripeIndexes\x12.\n" +
+	"\x13omitted_value_sizes\x18\x11 \x03(\rR\x11omittedValueSizes\"C\n" +
 	"\bOmission\x127\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x1f.revstore.delta.v1.OmittedRangeR\x06ranges\"]\n" +
 	"\fOmittedRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12%\n" +
-	"\x0efirst_revision\x18\x03 \x01(\x03R\rfirstRevision\"\x87\x04\n" +
+	"\x0efirst_revision\x18\x03 \x01(\x03R\rfirstRevision\"\xac\x04\n" +
 	"\vServerState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1b\n" +
@@ -1199,7 +1229,8 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\x10compact_revision\x18\v \x01(\x03R\x0fcompactRevision\x12\x1d\n" +
 	"\n" +
 	"proxy_path\x18\r \x01(\fR\tproxyPath\x12\x17\n" +
-	"\ais_slow\x18\x14 \x01(\bR\x06isSlow\"\x9f\x02\n" +
+	"\ais_slow\x18\x14 \x01(\bR\x06isSlow\x12#\n" +
+	"\rstriped_count\x18\x15 \x01(\rR\fstripedCount\"\x9f\x02\n" +
 	"\x11ReadEventsRequest\x12:\n" +
 	"\tselection\x18\x01 \x01(\v2\x1c.revstore.delta.v1.SelectionR\tselection\x12!\n" +
 	"\fmin_revision\x18\x02 \x01(\x03R\vminRevision\x12!\n" +

@@ -9,6 +9,8 @@ import "time"
 const (
 	// MaxRangeCount is the largest number of elements in each list of a Selection.
 	MaxRangeCount = 1024
+	// MaxStripeCount is the largest number of stripes of one subscription.
+	MaxStripeCount = 8
 	// HeartbeatInterval is the longest time between two responses of Subscribe.
 	HeartbeatInterval = 250 * time.Millisecond
 )

@@ -16,6 +16,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/watch"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -33,7 +34,8 @@ const (
 type deltaServer struct {
 	deltapb.UnimplementedDeltaServer
 	*inlineWriter
-	pacer *watch.Pacer
+	pacer          *watch.Pacer
+	stripeRegistry stripeRegistry
 }
 
 func (s *deltaServer) ReadEvents(ctx context.Context, request *deltapb.ReadEventsRequest) (*deltapb.ReadEventsResponse, error) {
@@ -61,15 +63,16 @@ type subscriber struct {
 	*deltaServer
 	*liveStream
 	subscription *watch.Subscription
+	stripes      *stripeSet
 	guard        migrationGuard
 	authorizer   subscriptionAuthorizer
 	// readError is the first failure of checkReads.
 	readError error
 	// selectionBytes is the charge for the current selection.
-	selectionBytes int
-	hasSelection   bool
-	completions    watch.CompletionQueue
-	sentState      serverState
+	selectionBytes            int
+	hasSelection, omitsValues bool
+	completions               watch.CompletionQueue
+	sentState                 serverState
 	// A syncID above the last opens progress. sentReadRevision is the last one in a response.
 	syncID           uint64
 	progress         progressWindow
@@ -90,10 +93,15 @@ type subscribeRequest struct {
 }
 
 func (s *deltaServer) Subscribe(stream deltapb.Delta_SubscribeServer) error {
+	if names := grpcserver.GetStream(stream.Context()).ListMetadata(rpcmeta.StripeKey); len(names) > 0 {
+		return s.stripeRegistry.serveStripe(stream.Context(), names[0])
+	}
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	current := &subscriber{deltaServer: s, barrierRequests: make(chan struct{}, 1), confirmedBarriers: make(chan uint64)}
 	current.guard, current.authorizer.guard = newMigrationGuard(s.Backend.GetStore()), getAccessGuard(ctx)
+	current.stripes = s.stripeRegistry.addSubscription(ctx, cancel)
+	current.omitsValues = rpcmeta.HasKey(ctx, rpcmeta.OmitValuesKey)
 	current.liveStream = s.dispatcher.newLiveStream(ctx, current.queueResponse)
 	defer func() {
 		if current.subscription != nil {
@@ -290,7 +298,7 @@ var closedChannel = func() <-chan struct{} {
 
 // sendEvents sends at most one response, and returns a channel that is ready if the next call has work.
 func (s *subscriber) sendEvents(ctx context.Context, isHeartbeatDue bool) (wake <-chan struct{}, err error) {
-	err = s.connection.WaitUntilWritable()
+	err = cmp.Or(s.connection.WaitUntilWritable(), s.stripes.waitUntilWritable())
 	if err != nil {
 		return nil, err
 	}
@@ -301,6 +309,9 @@ func (s *subscriber) sendEvents(ctx context.Context, isHeartbeatDue bool) (wake 
 	}
 	response := s.buildResponse(page, isHeartbeatDue)
 	if response != nil {
+		var batch grpcserver.Batch
+		s.stripes.queueEvents(&batch, response)
+		batch.Flush()
 		err = s.connection.SendMsg(compressResponse(s.connection, wire.EncodeSubscribeResponse(response)))
 	}
 	s.connection.SetPageBytes(0)
@@ -312,6 +323,10 @@ func (s *subscriber) sendEvents(ctx context.Context, isHeartbeatDue bool) (wake 
 
 // queueResponse is the queueEvents of the liveStream.
 func (s *subscriber) queueResponse(batch *grpcserver.Batch) (delay time.Duration) {
+	if !s.stripes.isWritable() {
+		s.wakeHandler()
+		return 0
+	}
 	page, needsStorage := s.subscription.PollMemory()
 	needsHandler := needsStorage || s.checkReads() != nil
 	if needsHandler || page.HasMore {
@@ -324,6 +339,7 @@ func (s *subscriber) queueResponse(batch *grpcserver.Batch) (delay time.Duration
 	if response == nil {
 		return 0
 	}
+	s.stripes.queueEvents(batch, response)
 	_ = s.connection.QueueMessage(batch, wire.EncodeSubscribeResponse(response)) // It fails only if the call has ended.
 	return s.pacer.ReserveSend(clock.System{}.ReadMonotonic(), len(page.Events))
 }
@@ -337,8 +353,13 @@ func (s *subscriber) buildResponse(page watch.Page, isHeartbeatDue bool) *deltap
 	if !isDue && readRevision == 0 && access == nil {
 		return nil
 	}
+	var valueSizes []uint32
+	if s.omitsValues {
+		valueSizes = wire.OmitEventValues(page.Events)
+	}
 	return &deltapb.SubscribeResponse{
-		Events: page.Events, Revision: int64(page.Revision), State: state, SyncId: completed.SyncID, BarrierId: completed.BarrierID,
+		OmittedValueSizes: valueSizes,
+		Events:            page.Events, Revision: int64(page.Revision), State: state, SyncId: completed.SyncID, BarrierId: completed.BarrierID,
 		Access:   access,
 		Omission: page.Omission, IsIntermediate: page.HasMore || s.Proxy != nil && s.isProxyIntermediate(page.Revision),
 		ReadRevision: int64(readRevision),
@@ -353,7 +374,7 @@ func (s *subscriber) isProxyIntermediate(revision kv.Revision) bool {
 // serverState is a comparable deltapb.ServerState.
 type serverState struct {
 	clusterID, memberID, leaderID, term uint64
-	hopCount                            uint32
+	hopCount, stripedCount              uint32
 	proxyPath                           string
 	isSlow                              bool
 	mvcc.Boundaries
@@ -363,15 +384,15 @@ type serverState struct {
 func (s *subscriber) takeStateChange() *deltapb.ServerState {
 	member := s.Backend.GetStatus()
 	state := serverState{
-		member.ClusterID, member.MemberID, member.LeaderID, member.Term, member.HopCount, member.ProxyPath,
-		member.ShedsClients, s.Backend.GetStore().GetBoundaries(),
+		member.ClusterID, member.MemberID, member.LeaderID, member.Term, member.HopCount, uint32(s.stripeRegistry.stripedCount.Load()),
+		member.ProxyPath, member.ShedsClients, s.Backend.GetStore().GetBoundaries(),
 	}
 	if state == s.sentState && s.probeID == s.sentProbeID {
 		return nil
 	}
 	s.sentState, s.sentProbeID = state, s.probeID
 	return &deltapb.ServerState{
-		ProbeId: s.probeID, IsSlow: state.isSlow,
+		ProbeId: s.probeID, IsSlow: state.isSlow, StripedCount: state.stripedCount,
 		ClusterId: state.clusterID, MemberId: state.memberID, LeaderId: state.leaderID, RaftTerm: state.term, HopCount: state.hopCount,
 		ProxyPath:      []byte(state.proxyPath),
 		OldestRevision: int64(state.OldestRevision), OldestWatchRevision: int64(state.OldestWatchRevision), PurgeRevision: int64(state.PurgeRevision),

@@ -34,6 +34,9 @@ func (p *Proxy) runSubscriptions(ctx context.Context) error {
 		}
 		err = p.runSubscription(session, isCompacted)
 		isCompacted = errors.Is(err, rpctypes.ErrGRPCCompacted)
+		if errors.Is(err, upstream.ErrResubscribe) {
+			continue
+		}
 		delay := resubscribeDelay
 		if _, isRefused := errors.AsType[upstream.RefusedLoginError](err); isRefused || errors.Is(err, auth.ErrUntrustedProxy) {
 			if p.denialCount++; p.denialCount < maxDenialCount {
@@ -55,7 +58,7 @@ func (p *Proxy) runSubscription(session *upstream.Session, isCompacted bool) err
 	ctx, cancel := context.WithCancel(session.Context)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	stream, err := session.Subscribe(ctx)
+	stream, err := p.OpenSubscription(ctx, session)
 	if err != nil {
 		return err
 	}

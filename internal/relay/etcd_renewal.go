@@ -123,7 +123,7 @@ func (e *Etcd) renewLease(
 	}
 	for timeout, startTime := minEtcdRenewalTimeout, time.Now(); ; {
 		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
-		result, err := hedgeCall(attemptCtx, endpoints, func(
+		result, err := upstream.HedgeCall(attemptCtx, endpoints, upstream.AttemptInterval, func(
 			hedgeCtx context.Context, endpoint url.URL,
 		) (renewalResult, error) {
 			callCtx, cancelCall := context.WithCancel(ctx)
@@ -161,7 +161,7 @@ func (e *Etcd) renewLease(
 func (e *Etcd) confirmExpiry(ctx context.Context, endpoints []url.URL, leaseID int64) (renewalResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, renewalStallTimeout)
 	defer cancel()
-	return hedgeCall(ctx, endpoints, func(ctx context.Context, endpoint url.URL) (result renewalResult, err error) {
+	return upstream.HedgeCall(ctx, endpoints, upstream.AttemptInterval, func(ctx context.Context, endpoint url.URL) (result renewalResult, err error) {
 		if err = e.waitForReadIndex(ctx, endpoint); err != nil {
 			return result, err
 		}

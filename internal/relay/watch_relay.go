@@ -96,7 +96,7 @@ func (r *watchRelay) selectEndpoint(ctx context.Context, endpoints []url.URL) (s
 	if len(endpoints) == 1 {
 		return endpoints[0], nil
 	}
-	return hedgeCall(ctx, endpoints, func(ctx context.Context, endpoint url.URL) (url.URL, error) {
+	return upstream.HedgeCall(ctx, endpoints, upstream.AttemptInterval, func(ctx context.Context, endpoint url.URL) (url.URL, error) {
 		return endpoint, r.probeEndpoint(ctx, endpoint)
 	})
 }

@@ -34,6 +34,16 @@ const (
 	ClientLink = "client"
 )
 
+// Keys of Delta.Subscribe. See docs/formats/delta-stream.md.
+const (
+	// StripeTokenKey gives a subscription a secret token.
+	StripeTokenKey = "revstore-stripe-token" //nolint:gosec // This is no credential.
+	// StripeKey makes the call a stripe of a subscription. It holds that token, a slash and an index.
+	StripeKey = "revstore-stripe"
+	// OmitValuesKey asks for deltapb.SubscribeResponse.OmittedValueSizes.
+	OmitValuesKey = "revstore-omit-values"
+)
+
 // These keys announce the formats that a client of WatchBatches decodes.
 const (
 	AcceptsZstdKey = "accepts-zstd-blocks"

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -53,6 +54,18 @@ func (c *monitoredConnection) readWithTimeout(buffer []byte, timeout time.Durati
 	if byteCount > 0 {
 		c.recordReceive(byteCount)
 	}
+	return byteCount, err
+}
+
+// countedConnection adds what it reads to receivedBytes.
+type countedConnection struct {
+	net.Conn
+	receivedBytes prometheus.Counter
+}
+
+func (c countedConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	c.receivedBytes.Add(float64(byteCount))
 	return byteCount, err
 }
 

@@ -49,6 +49,8 @@ type Config struct {
 	FailbackDelay time.Duration
 	// MaxUnsentBytes raises the limit on the commands of ExecuteTxn that wait for a congested connection.
 	MaxUnsentBytes int
+	// BusyBytes lets tests replace defaultBusyBytes.
+	BusyBytes int
 	// Login, if set, identifies the link in place of its certificate.
 	Login Login
 	// IsLeaf exempts a link that serves nobody, and so is no part of a cycle, from the limit on hops.
@@ -68,6 +70,11 @@ type FailoverClient struct {
 	connectError atomic.Pointer[error]
 	preference   int
 	awaited      awaitedProxies
+	standbys     standbyPool
+	// busyTime is when a subscription was last busy, and valueFailureTime when a valueReader last failed. Each can be nil.
+	busyTime, valueFailureTime atomic.Pointer[time.Time]
+	// omitsValues makes the next subscription use a valueReader.
+	omitsValues atomic.Bool
 	// leaderTime is the monotonic time of the last byte from a current session with a leader, or of the link's
 	// creation.
 	leaderTime                               atomic.Int64
@@ -94,6 +101,7 @@ func NewFailoverClient(config Config) *FailoverClient {
 	link.receivedBytes = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "revstore_upstream_received_bytes_total", Help: "Bytes read from the connections to upstream servers.",
 	})
+	link.standbys.wake = make(chan struct{}, 1)
 	link.leaderTime.Store(readMonotonicNanos())
 	link.current.Store(&sessionSlot{replaced: make(chan struct{})})
 	return link
@@ -103,6 +111,7 @@ func NewFailoverClient(config Config) *FailoverClient {
 func (l *FailoverClient) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	go l.runStandbys(ctx)
 	// A cycle shows only after a few attempts, and must not wait for the interval of their failures.
 	failureLogs := map[bool]*rate.Sometimes{false: {Interval: failureLogInterval}, true: {Interval: failureLogInterval}}
 	for ctx.Err() == nil {

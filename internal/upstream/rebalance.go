@@ -19,6 +19,7 @@ var (
 	errServerReplaced            = errors.New("another server is better")
 	errPreferredEndpointReturned = fmt.Errorf("%w: the preferred endpoint is available again", errServerReplaced)
 	errServerSlow                = fmt.Errorf("%w: this one is slow", errServerReplaced)
+	errServerLoaded              = fmt.Errorf("%w: it has fewer busy proxies", errServerReplaced)
 )
 
 // getPreferredEndpoint returns the same random element of endpoints for the life of the link.
@@ -39,29 +40,31 @@ func (l *FailoverClient) replaceWhenOutranked(ctx context.Context, current *Sess
 	searching, stop := context.WithCancel(ctx)
 	defer stop()
 	var replacement atomic.Pointer[Session]
-	var isPreferred atomic.Bool
+	// Only the search that sets replacement sends its cause.
+	causes := make(chan error, 1)
 	// A failover must not wait for a connection attempt, so a search that ends late discards its own result.
-	offerSession := func(candidate *Session, isFromPreferred bool) {
+	offerSession := func(candidate *Session, cause error) {
 		if candidate == nil || !replacement.CompareAndSwap(nil, candidate) {
 			candidate.discard()
 			return
 		}
-		isPreferred.Store(isFromPreferred)
+		causes <- cause
 		stop()
 	}
-	go func() { offerSession(l.waitForPreferredSession(ctx, searching.Done(), current), true) }()
-	go func() { offerSession(l.waitForFasterSession(ctx, searching.Done(), current), false) }()
+	go func() {
+		offerSession(l.waitForPreferredSession(ctx, searching.Done(), current), errPreferredEndpointReturned)
+	}()
+	go func() { offerSession(l.waitForFasterSession(ctx, searching.Done(), current), errServerSlow) }()
+	go func() { offerSession(l.waitForLessLoadedSession(searching.Done(), current), errServerLoaded) }()
 	waitForFailure(current, searching.Done())
 	next := replacement.Swap(current)
 	if next == nil {
 		return nil
 	}
-	<-searching.Done()
-	if isPreferred.Load() {
-		current.endSession(errPreferredEndpointReturned)
+	cause := <-causes
+	current.endSession(cause)
+	if errors.Is(cause, errPreferredEndpointReturned) {
 		l.returnCount.Inc()
-	} else {
-		current.endSession(errServerSlow)
 	}
 	l.replaceSession(next)
 	return next
@@ -117,7 +120,8 @@ func (l *FailoverClient) waitForPreferredSession(ctx context.Context, stop <-cha
 			return nil
 		case <-time.After(l.config.FailbackDelay + rand.N(l.config.FailbackDelay)):
 		}
-		if candidate.canReplace(current) {
+		// A busy link selects its server by the load.
+		if candidate.canReplace(current) && !l.wasBusyWithin(stripeIdleTimeout) {
 			return candidate
 		}
 		candidate.discard()
