@@ -19,6 +19,7 @@ var (
 	errServerReplaced            = errors.New("another server is better")
 	errPreferredEndpointReturned = fmt.Errorf("%w: the preferred endpoint is available again", errServerReplaced)
 	errServerSlow                = fmt.Errorf("%w: this one is slow", errServerReplaced)
+	errServerSilent              = fmt.Errorf("%w: this one is silent", errServerReplaced)
 	errServerLoaded              = fmt.Errorf("%w: it has fewer busy proxies", errServerReplaced)
 )
 
@@ -56,6 +57,7 @@ func (l *FailoverClient) replaceWhenOutranked(ctx context.Context, current *Sess
 	}()
 	go func() { offerSession(l.waitForFasterSession(ctx, searching.Done(), current), errServerSlow) }()
 	go func() { offerSession(l.waitForLessLoadedSession(searching.Done(), current), errServerLoaded) }()
+	go func() { offerSession(l.waitForResponsiveSession(searching.Done(), current), errServerSilent) }()
 	waitForFailure(current, searching.Done())
 	next := replacement.Swap(current)
 	if next == nil {

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,6 +13,9 @@ const (
 	leaderLoad       = 1
 	// A busy link compares the servers after a random part of maxSpreadDelay, so that two rarely move at once.
 	maxSpreadDelay = time.Second
+	// A busy link leaves a server that is silent for maxSilenceBeforeWrite, and then answers no probe within probeTimeout.
+	probeTimeout         = 70 * time.Millisecond
+	silenceCheckInterval = 10 * time.Millisecond
 )
 
 func (s *Session) getStripedCount() int { return int(s.state.Load().GetStripedCount()) }
@@ -35,10 +39,46 @@ func (l *FailoverClient) waitForLessLoadedSession(stop <-chan struct{}, current 
 		}
 		candidates := l.standbys.listAlternatives(current)
 		if len(candidates) > 0 && l.wasBusyWithin(silenceTimeout) && candidates[0].getLoad()+subscriptionLoad < current.getLoad() &&
-			l.standbys.takeSession(candidates[0]) {
+			candidates[0].answersProbe() && l.standbys.takeSession(candidates[0]) {
 			return candidates[0]
 		}
 	}
+}
+
+// waitForResponsiveSession returns a standby session once the server of current has been silent for about 100 ms, or nil
+// once stop is closed. A busy link cannot wait for silenceTimeout: each millisecond adds to its backlog of events.
+func (l *FailoverClient) waitForResponsiveSession(stop <-chan struct{}, current *Session) *Session {
+	for delay := AttemptInterval; ; {
+		select {
+		case <-stop:
+			return nil
+		case <-time.After(delay):
+		}
+		if delay = silenceTimeout / 2; !l.wasBusyWithin(busyHoldTime) {
+			continue
+		}
+		delay = silenceCheckInterval
+		receiveTime := current.liveness.receiveTime.Load()
+		ctx, cancel := context.WithTimeout(current.Context, probeTimeout)
+		err := current.waitUntilResponsive(ctx)
+		cancel()
+		if err == nil {
+			continue
+		}
+		// This probe shows that neither a long round trip nor a pause of this process explains the silence.
+		candidates := l.standbys.listAlternatives(current)
+		index := slices.IndexFunc(candidates, (*Session).answersProbe)
+		if index >= 0 && current.liveness.receiveTime.Load() == receiveTime && l.standbys.takeSession(candidates[index]) {
+			return candidates[index]
+		}
+	}
+}
+
+// answersProbe reports whether the server sends anything within probeTimeout.
+func (s *Session) answersProbe() bool {
+	startTime := readMonotonicNanos()
+	s.sendProbe(probeTimeout)
+	return s.liveness.receiveTime.Load() > startTime
 }
 
 // isOverloaded reports whether the member of current has several busy subscriptions, and another member has fewer.
