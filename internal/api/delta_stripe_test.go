@@ -72,6 +72,19 @@ type busyLink struct {
 	*upstream.FailoverClient
 	revision, stripedCount, omittedCount atomic.Int64
 	connections                          sync.Map
+	// pausedHost holds the address of a server from which nothing arrives.
+	pausedHost atomic.Value
+}
+
+// pausableConnection ignores its deadline during a pause, so the timeout of a session cannot end it.
+type pausableConnection struct {
+	net.Conn
+	waitIfPaused func()
+}
+
+func (c pausableConnection) Read(buffer []byte) (int, error) {
+	defer c.waitIfPaused()
+	return c.Conn.Read(buffer)
 }
 
 func (c *busyCluster) startLink() *busyLink {
@@ -79,10 +92,15 @@ func (c *busyCluster) startLink() *busyLink {
 	config.BusyBytes = 1
 	config.Dial = func(ctx context.Context, endpoint url.URL) (net.Conn, error) {
 		connection, err := new(net.Dialer).DialContext(ctx, "tcp", endpoint.Host)
-		if err == nil {
-			link.connections.Store(connection, time.Now())
+		if err != nil {
+			return nil, err
 		}
-		return connection, err
+		link.connections.Store(connection, time.Now())
+		return pausableConnection{connection, func() {
+			if link.pausedHost.Load() == endpoint.Host {
+				<-c.t.Context().Done()
+			}
+		}}, nil
 	}
 	link.FailoverClient = upstream.NewFailoverClient(config)
 	link.revision.Store(1)
@@ -184,4 +202,15 @@ func TestBusyLinksSpreadAndReadValuesFromAllMembers(t *testing.T) {
 			slices.ContainsFunc(links, func(link *busyLink) bool { return link.omittedCount.Load() > 30 })
 	})
 	cluster.requireAllEvents(links...)
+}
+
+func TestBusyLinkLeavesSilentServerWithoutTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := startBusyCluster(t, 2)
+	link := cluster.startLink()
+	cluster.writeUntil(func() bool { return link.stripedCount.Load() > 0 })
+	pausedID := link.GetStatus().MemberID
+	link.pausedHost.Store(cluster.servers[pausedID-10].client.Endpoints()[0])
+	cluster.writeUntil(func() bool { return link.GetStatus().MemberID != pausedID })
+	cluster.requireAllEvents(link)
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/deadline"
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mirror"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/relay"
@@ -31,6 +32,7 @@ type Proxy struct {
 	*relay.Forwarder
 	*mirror.Cache
 	config mirror.Config
+	source *loadSource
 	// denialCount belongs to runSubscriptions.
 	denialCount int
 }
@@ -38,12 +40,13 @@ type Proxy struct {
 // Open returns a proxy that works while Run runs. It sets Source and StartReadAhead of cacheConfig.
 func Open(linkConfig upstream.Config, cacheConfig mirror.Config) (*Proxy, error) {
 	link := relay.NewForwarder(linkConfig)
-	cacheConfig.Source, cacheConfig.StartReadAhead = link, func(read func()) { go read() }
+	source := &loadSource{Forwarder: link, maxBufferedBytes: cacheConfig.Memory.GetBytes(membudget.ReplayedEvents)}
+	cacheConfig.Source, cacheConfig.StartReadAhead = source, func(read func()) { go read() }
 	cache, err := mirror.Open(cacheConfig)
 	if err != nil {
 		return nil, err
 	}
-	return &Proxy{Forwarder: link, Cache: cache, config: cacheConfig}, nil
+	return &Proxy{Forwarder: link, Cache: cache, config: cacheConfig, source: source}, nil
 }
 
 // Run returns upstream.ErrClusterReplaced or the error of ctx, after removing the proxy's files.
@@ -59,6 +62,7 @@ func (p *Proxy) Run(ctx context.Context) error {
 func (p *Proxy) loadRange(ctx context.Context) (hasMore bool, err error) {
 	load := p.PlanLoad()
 	if load == nil {
+		p.source.stopReaders()
 		return false, nil
 	}
 	return true, load.Run(rpcmeta.AllowHistory(ctx))

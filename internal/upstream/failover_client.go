@@ -107,6 +107,18 @@ func NewFailoverClient(config Config) *FailoverClient {
 	return link
 }
 
+// StartSibling returns a further link to the same cluster, which runs until ctx ends. It prefers the endpoint at index+1
+// after the preferred one of l, which must have had a session.
+func (l *FailoverClient) StartSibling(ctx context.Context, index int) *FailoverClient {
+	config := l.config
+	config.Logger, config.Registerer, config.FailbackDelay = slog.New(slog.DiscardHandler), nil, 0
+	sibling := NewFailoverClient(config)
+	sibling.id, sibling.tokens, sibling.receivedBytes = l.id, l.tokens, l.receivedBytes
+	sibling.preference = l.preference%len(config.ListEndpoints()) + index + 1
+	go sibling.Run(ctx) //nolint:errcheck // Its calls then fail, and l detects a new cluster too.
+	return sibling
+}
+
 // Run replaces failed sessions. It returns ErrClusterReplaced, or the error of ctx.
 func (l *FailoverClient) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)

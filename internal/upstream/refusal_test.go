@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -43,4 +44,28 @@ func TestCanceledTxnIsNeverSentAndSentOnesAreBounded(t *testing.T) {
 	require.Len(t, batch.Txns, 1)
 	require.EqualValues(t, maxSentTxnCount+2, batch.Txns[0].Id)
 	require.Zero(t, stream.unsentBytes)
+}
+
+func TestMoreTransactionsAreSentWhileResultsArriveQuickly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := &txnStream{maxUnsentBytes: minUnsentBytes, wake: make(chan struct{}, 1), pending: map[uint64]chan<- txnResult{}}
+		for range 4 * maxBusyTxnCount {
+			_, err := stream.addTxn(nil, nil, nil, time.Now(), make(chan txnResult, 1))
+			require.NoError(t, err)
+		}
+		completeBatch := func(latency time.Duration) (txnCount int) {
+			var results []*deltapb.TxnResult
+			for _, txn := range stream.takeBatch().Txns {
+				results = append(results, &deltapb.TxnResult{Id: txn.Id})
+			}
+			time.Sleep(latency)
+			stream.deliverResults(results)
+			return len(results)
+		}
+		for range 5 {
+			require.Equal(t, maxSentTxnCount, completeBatch(rateInterval/5))
+		}
+		require.Equal(t, maxBusyTxnCount, completeBatch(10*rateInterval))
+		require.Equal(t, maxSentTxnCount, completeBatch(0))
+	})
 }

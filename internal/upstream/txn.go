@@ -32,6 +32,10 @@ const (
 	// maxSentTxnCount bounds the transactions that wait for their result. Further ones stay in the queue, from which a
 	// cancellation can still remove them, instead of moving into the flow control window.
 	maxSentTxnCount = 1024
+	// While results arrive quickly, that bound rises to their number in the last rateInterval, up to maxBusyTxnCount, which
+	// a server runs at once. A fixed bound would limit the rate to itself divided by the latency of a write.
+	maxBusyTxnCount = 4096
+	rateInterval    = 250 * time.Millisecond
 	// Results that add up to more than largeResultBytes can delay those behind them on the stream.
 	largeResultBytes = 16 << 10
 )
@@ -56,6 +60,9 @@ type txnStream struct {
 	// largeResultTime is when resultBytes last exceeded largeResultBytes, and was reset.
 	largeResultTime time.Time
 	resultBytes     int
+	// resultCount results have arrived since intervalStartTime, and previousResultCount in the rateInterval before.
+	intervalStartTime                time.Time
+	resultCount, previousResultCount int
 }
 
 type unsentTxn struct {
@@ -214,7 +221,8 @@ func (s *txnStream) takeBatch() *deltapb.ExecuteTxnsRequest {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	txnCount, sizeBytes := 0, 0
-	maxCount := min(len(s.unsent), maxSentTxnCount-(len(s.pending)-len(s.unsent)))
+	s.advanceInterval()
+	maxCount := min(len(s.unsent), min(max(maxSentTxnCount, s.previousResultCount), maxBusyTxnCount)-(len(s.pending)-len(s.unsent)))
 	for ; txnCount < maxCount && sizeBytes+txnCount*txnFramingBytes < maxBatchBytes; txnCount++ {
 		sizeBytes += len(s.unsent[txnCount].Command)
 	}
@@ -230,6 +238,8 @@ func (s *txnStream) takeBatch() *deltapb.ExecuteTxnsRequest {
 func (s *txnStream) deliverResults(results []*deltapb.TxnResult) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.advanceInterval()
+	s.resultCount += len(results)
 	for _, result := range results {
 		s.resultBytes += len(result.Response)
 		if s.resultBytes > largeResultBytes {
@@ -239,6 +249,15 @@ func (s *txnStream) deliverResults(results []*deltapb.TxnResult) {
 	}
 	if len(s.unsent) > 0 {
 		s.wakeSender()
+	}
+}
+
+// advanceInterval requires s.mutex.
+func (s *txnStream) advanceInterval() {
+	now := time.Now()
+	if elapsed := now.Sub(s.intervalStartTime); elapsed >= rateInterval {
+		s.previousResultCount = int(time.Duration(s.resultCount) * rateInterval / elapsed)
+		s.intervalStartTime, s.resultCount = now, 0
 	}
 }
 
