@@ -1,6 +1,7 @@
 package kube_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,26 +53,43 @@ func TestUndeleteOfNamespaceCoversClusterWideDependent(t *testing.T) {
 }
 
 func TestUndeleteOfNamespaceCoversItsPodInAnotherNamespace(t *testing.T) {
-	f := startFixture(t)
-	owners := []metav1.OwnerReference{{APIVersion: "v1", Kind: "Namespace", Name: "shop", UID: "uid-shop"}}
-	newMetadata := func(name string) metav1.ObjectMeta {
-		metadata := newDependentMetadata(name)
-		metadata.Namespace, metadata.OwnerReferences = "other", owners
+	const podKey, configMapKey = "/registry/pods/other/agent", "/registry/configmaps/other/settings"
+	namespace := metav1.OwnerReference{APIVersion: "v1", Kind: "Namespace", Name: "shop", UID: "uid-shop"}
+	configMap := metav1.OwnerReference{APIVersion: "v1", Kind: "ConfigMap", Name: "settings", UID: "uid-settings"}
+	newMetadata := func(name string, owners ...metav1.OwnerReference) metav1.ObjectMeta {
+		metadata := newDependentMetadata(name, owners...)
+		metadata.Namespace = "other"
 		return metadata
 	}
-	f.putObject("/registry/namespaces/other", &corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: "other"}})
-	f.putObject("/registry/configmaps/other/settings", &corev1.ConfigMap{ObjectMeta: newMetadata("settings")})
-	f.putObject("/registry/pods/other/agent", &corev1.Pod{ObjectMeta: newMetadata("agent")})
-	for _, prefix := range []string{namespaceKey, "/registry/configmaps/other/", "/registry/pods/other/"} {
-		f.deletePrefix(prefix)
+	for _, hasArchive := range []bool{false, true} {
+		for _, owner := range []metav1.OwnerReference{namespace, configMap} {
+			t.Run(fmt.Sprintf("Archive=%t/Owner=%s", hasArchive, owner.Kind), func(t *testing.T) {
+				f := startFixture(t)
+				f.store.HasArchive = hasArchive
+				f.putObject("/registry/namespaces/other", &corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: "other"}})
+				expected := []string{"create namespace/shop", "create pod/agent"}
+				if owner.Kind == configMap.Kind {
+					f.putObject(configMapKey, &corev1.ConfigMap{ObjectMeta: newMetadata("settings", namespace)})
+					expected = append(expected, "create configmap/settings")
+				}
+				f.putObject(podKey, &corev1.Pod{ObjectMeta: newMetadata("agent", owner)})
+				f.putObject("/registry/pods/other/unrelated", &corev1.Pod{ObjectMeta: newMetadata("unrelated")})
+				for _, prefix := range []string{namespaceKey, configMapKey, "/registry/pods/other/"} {
+					f.deletePrefix(prefix)
+				}
+				planned := f.makePlan(client.SelectKey(namespaceKey), undelete)
+				if hasArchive && owner.Kind == namespace.Kind {
+					require.Equal(t, expected[:1], listDecisions(planned),
+						"the expected failure did not occur: remove the skip, and the known issue")
+					t.Skip("expected failure: with an archive, only another dependent makes the plan read the Pods of other namespaces")
+				}
+				require.ElementsMatch(t, expected, listDecisions(planned))
+				require.NoError(t, f.applyPlan(planned))
+				uid := readObject[*corev1.Pod](f, podKey).OwnerReferences[0].UID
+				require.True(t, uid != owner.UID && kube.IsSameObject(uid, owner.UID), uid)
+			})
+		}
 	}
-	planned := f.makePlan(client.SelectKey(namespaceKey), undelete)
-	require.Equal(t, []string{"create namespace/shop", "create configmap/settings"}, listDecisions(planned),
-		"the expected failure did not occur: remove the skip, and the known issue")
-	require.Empty(t, planned.Omissions)
-	require.Equal(t, []string{"create pod/agent"},
-		listDecisions(f.makePlan(client.SelectKey("/registry/pods/other/agent"), undelete)))
-	t.Skip("expected failure: the plan for a Namespace reads no deleted Pod of another namespace")
 }
 
 func TestRewindOfOwnerListsSecretThatWasDeletedBeforeIt(t *testing.T) {

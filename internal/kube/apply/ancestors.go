@@ -29,6 +29,8 @@ func (p *Plan) newCascadeFinder(steps []*plan.Step, includesPrunes bool) cascade
 			finder.Written[step.Key], finder.live[step.Key] = step, nil
 		} else if step.CancelsDeletion && step.Action.IsWrite() {
 			finder.Written[step.Key], finder.isPending[step.Key] = step, false
+		} else if step.Action == kube.ActionUpdate && step.Ref.Path == kube.PathStatefulSets {
+			finder.Written[step.Key] = step // Its replica count decides about its claims.
 		} else if step.Action == kube.ActionDelete && includesPrunes {
 			finder.isPending[step.Key] = true
 		}
@@ -44,8 +46,14 @@ func (p *Plan) releasePrunedOwners(ctx context.Context, steps []*plan.Step) erro
 		if step.Action != kube.ActionCreate {
 			continue
 		}
+		var ownerKeys []string
 		for _, owner := range step.Source.ListOwners() {
-			key := after.FindOwnerKey(ctx, step.Ref, owner)
+			ownerKeys = append(ownerKeys, after.FindOwnerKey(ctx, step.Ref, owner))
+		}
+		for _, owner := range step.OtherOwners {
+			ownerKeys = append(ownerKeys, owner.Key)
+		}
+		for _, key := range ownerKeys {
 			if after.isDeletionPending(ctx, key) && !before.isDeletionPending(ctx, key) {
 				prunedOwners[key] = true
 			}
@@ -96,7 +104,7 @@ func (f cascadeFinder) isCreatedInCascade(ctx context.Context, step *plan.Step) 
 	owners := slices.DeleteFunc(slices.Clone(step.Source.ListOwners()), func(owner metav1.OwnerReference) bool {
 		return f.FindOwnerUID(ctx, f.FindOwnerKey(ctx, step.Ref, owner), owner.UID) == ""
 	})
-	return f.hasPendingParents(ctx, step.Ref, owners)
+	return f.hasPendingParents(ctx, step.Ref, owners) || f.IsCondemnedClaim(ctx, step.Ref)
 }
 
 // hasPendingParents reports whether the deletion of a container of ref is pending, or that of all its owners.
@@ -152,7 +160,7 @@ func (f cascadeFinder) isDeletionPending(ctx context.Context, key string) bool {
 			return f.Overwritten[ownerKey] != nil && f.GetLive(ctx, ownerKey).GetUID() != owner.UID
 		})
 		isPending = live.IsTerminating() || len(owners) == 0 && len(live.ListOwners()) > 0 ||
-			f.hasPendingParents(ctx, ref, owners)
+			f.hasPendingParents(ctx, ref, owners) || f.IsCondemnedClaim(ctx, ref)
 		f.isPending[key] = isPending
 	}
 	return isPending

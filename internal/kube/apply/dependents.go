@@ -38,7 +38,11 @@ type dependent struct {
 // mustSurvive reports whether the garbage collector must not delete the object. The result for one that the plan may
 // prune is final only once its step has been evaluated.
 func (o *dependent) mustSurvive() bool {
-	return o.isProtected || !o.isRebuilt && o.step.Action != "" && o.step.Action != kube.ActionDelete
+	if o.isProtected || o.step == nil {
+		return o.isProtected
+	}
+	// --skip-conflicts omits a conflict like an exclusion.
+	return o.step.Action == kube.ActionConflict || !o.isRebuilt && o.step.Action != "" && o.step.Action != kube.ActionDelete
 }
 
 // dependentIndex finds what the garbage collector would delete with a pruned object, also outside the plan's selection.
@@ -66,7 +70,7 @@ type dependentIndex struct {
 func (e *evaluation) updateDependents(ctx context.Context, steps []*plan.Step) error {
 	p := e.Plan
 	candidates := slices.DeleteFunc(slices.Clone(steps), func(step *plan.Step) bool {
-		return !p.request.Prune || step.Source != nil || step.Live.GetObject() == nil ||
+		return !p.request.Prune || step.IsFinal || step.Source != nil || step.Live.GetObject() == nil ||
 			e.FindLiveExclusion(ctx, step.Ref, step.Live) != ""
 	})
 	if len(candidates) == 0 {
@@ -151,7 +155,14 @@ func (d *dependentIndex) readChanges(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.indexedRevision, d.byOwner, d.undecodable = currentRevision, map[types.UID][]*dependent{}, nil
+	d.indexedRevision = currentRevision
+	d.linkOwners()
+	return nil
+}
+
+// linkOwners derives byOwner and undecodable from byKey.
+func (d *dependentIndex) linkOwners() {
+	d.byOwner, d.undecodable = map[types.UID][]*dependent{}, nil
 	for _, key := range slices.Sorted(maps.Keys(d.byKey)) {
 		object := d.byKey[key]
 		if len(object.owners) == 0 {
@@ -161,7 +172,6 @@ func (d *dependentIndex) readChanges(ctx context.Context) error {
 			d.byOwner[owner.UID] = append(d.byOwner[owner.UID], object)
 		}
 	}
-	return nil
 }
 
 // listChangedKeys returns a step for each key that was written after indexedRevision, and for each that a restore created.

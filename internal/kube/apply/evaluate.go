@@ -9,8 +9,8 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kube/plan"
 )
 
-func (p *Plan) evaluateSteps(ctx context.Context, steps []*plan.Step) error {
-	steps = slices.DeleteFunc(slices.Clone(steps), func(step *plan.Step) bool { return step.IsFinal })
+func (p *Plan) evaluateSteps(ctx context.Context, allSteps []*plan.Step) error {
+	steps := slices.DeleteFunc(slices.Clone(allSteps), func(step *plan.Step) bool { return step.IsFinal })
 	slices.SortFunc(steps, func(a, b *plan.Step) int { return a.EvaluationIndex - b.EvaluationIndex })
 	e := p.newEvaluation()
 	p.reservations = e.Reservations
@@ -25,7 +25,7 @@ func (p *Plan) evaluateSteps(ctx context.Context, steps []*plan.Step) error {
 		}
 	}
 	if e.Err == nil {
-		e.Err = e.updateDependents(ctx, steps)
+		e.Err = e.updateDependents(ctx, allSteps)
 	}
 	for index := 0; index < len(steps) && e.Err == nil; index++ {
 		step := steps[index]

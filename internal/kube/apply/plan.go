@@ -189,6 +189,8 @@ func (p *Plan) refuseHarmfulWrites(ctx context.Context, steps []*plan.Step) erro
 		isRefused, err := p.refuseCollateralDeletions(ctx, steps)
 		e := p.newEvaluation()
 		isRefused = e.RefuseCondemnedPods(ctx, steps) || isRefused
+		isRefused = e.checkJobCleanups(ctx, steps) || isRefused
+		isRefused = p.request.SkipConflicts && kinds.OmitUnneededOwners(steps) || isRefused
 		if err = cmp.Or(err, e.Err); err != nil || !kinds.RefuseIncompleteOwners(steps, &p.request.Filter) && !isRefused {
 			return err
 		}

@@ -21,7 +21,8 @@ type Finding struct {
 
 // isVerifiable reports whether step, which may be nil, has written an object that must survive.
 func isVerifiable(step *plan.Step) bool {
-	return step != nil && step.WrittenRevision != 0 && step.Source != nil && !step.IsOptional
+	return step != nil && step.WrittenRevision != 0 && step.Source != nil && !step.IsOptional &&
+		!slices.ContainsFunc(step.DeletedJobs, func(job *kube.Entry) bool { return string(job.Key) == step.Key })
 }
 
 // Verify reads the objects that Apply wrote again, and reports those that were deleted or modified. It also reports the

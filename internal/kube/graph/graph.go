@@ -216,6 +216,12 @@ func (g *Graph) HadDependents(owner *Incarnation) bool {
 	})
 }
 
+// ListRemovedOwners returns the removed incarnations of the object that reference denotes, under any of its UIDs.
+func (g *Graph) ListRemovedOwners(reference metav1.OwnerReference) []*Incarnation {
+	return slices.DeleteFunc(slices.Clone(g.byID[getReferenceID(reference)]),
+		func(object *Incarnation) bool { return !object.IsRemoved() })
+}
+
 // GetIntactRevision returns revision or, if the object of key was then terminating, the last one before its deletion,
 // if that is known.
 func (g *Graph) GetIntactRevision(key string, revision int64) int64 {

@@ -139,12 +139,13 @@ func (i *Incarnation) IsDeletedAfter(relation Relation) bool {
 	})
 }
 
-// IsCascadeRunningAt reports whether the deletion is cascaded from an owner whose cascade was unfinished at revision.
-func (i *Incarnation) IsCascadeRunningAt(revision int64) bool {
+// IsCascadeRunningAt reports whether the deletion is cascaded from one of roots whose cascade was unfinished at
+// revision.
+func (i *Incarnation) IsCascadeRunningAt(revision int64, roots map[*Incarnation]bool) bool {
 	return i.IsCascaded && slices.ContainsFunc(i.Parents, func(parent Link) bool {
 		return parent.IsOwner() && parent.DeletionRevision < i.DeletionRevision && parent.IsDeletedAt(revision) &&
-			(!parent.IsRemovedAt(revision) || parent.hasTerminatingContainerAt(revision) ||
-				parent.IsCascadeRunningAt(revision))
+			(roots[parent.Incarnation] && (!parent.IsRemovedAt(revision) || parent.hasTerminatingContainerAt(revision)) ||
+				parent.IsCascadeRunningAt(revision, roots))
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/voskar-cloud/revstore/internal/kube"
@@ -34,17 +33,6 @@ func (e *Evaluation) FindOwnerUID(ctx context.Context, key string, oldUID types.
 	return owner.Object.Metadata.GetUID()
 }
 
-// isCachedAsAbsent reports whether the garbage collector has deleted dependents of the owner in reference, which has
-// been recreated with its old UID. written is the owner's step, or nil.
-func isCachedAsAbsent(step *plan.Step, reference metav1.OwnerReference, written *plan.Step) bool {
-	deleted := step.Deleted
-	wasCollected := deleted.IsCascaded || deleted.Removal.Restore != graph.RestoreID{}
-	return wasCollected && (written != nil && written.HadDependents && !written.Deleted.OrphansDependents() ||
-		slices.ContainsFunc(deleted.Parents, func(parent graph.Link) bool {
-			return parent.UID == reference.UID && parent.IsDeletedAt(deleted.DeletionRevision) && parent.IsRemoved()
-		}))
-}
-
 // checkOwners applies rule 5 to the owner references of a recreated object, and skips one that the garbage collector
 // would delete. The result maps the index of a reference to the owner's new UID or, if the reference must be removed,
 // to "".
@@ -52,21 +40,25 @@ func (e *Evaluation) checkOwners(ctx context.Context, step *plan.Step) map[int]t
 	references, replacements := step.Source.ListOwners(), map[int]types.UID{}
 	var absentOwners []string
 	mayLoseOwners := step.MayLoseOwners || step.IsNamed
+	addAbsentOwner := func(name, key string, uid types.UID) {
+		absentOwners = append(absentOwners, name)
+		mayLoseOwners = mayLoseOwners ||
+			step.Ref.IsData() && e.Pruned[key] && kube.IsSameObject(e.GetLive(ctx, key).GetUID(), uid)
+	}
 	for index, reference := range references {
 		ownerKey := e.FindOwnerKey(ctx, step.Ref, reference)
 		ownerName := strings.ToLower(reference.Kind) + "/" + reference.Name
 		uid, liveOwner := e.FindOwnerUID(ctx, ownerKey, reference.UID), e.GetLive(ctx, ownerKey)
 		switch {
 		case uid == "":
-			absentOwners = append(absentOwners, ownerName)
-			mayLoseOwners = mayLoseOwners ||
-				step.Ref.IsData() && e.Pruned[ownerKey] && kube.IsSameObject(liveOwner.GetUID(), reference.UID)
+			addAbsentOwner(ownerName, ownerKey, reference.UID)
 		case step.IsRolloutRecord && liveOwner == nil && e.Written[ownerKey].IsHeld:
 			step.PrecedesOwner = true
+		case slices.Contains(step.CachedOwnerUIDs, uid):
 		case uid != reference.UID:
 			replacements[index] = uid
 			continue
-		case !isCachedAsAbsent(step, reference, e.Written[ownerKey]):
+		default:
 			continue
 		}
 		replacements[index] = ""
@@ -80,7 +72,7 @@ func (e *Evaluation) checkOwners(ctx context.Context, step *plan.Step) map[int]t
 	isOwnerless := len(references)+len(step.OtherOwners) > 0 && len(absentOwners) == len(references) &&
 		!slices.ContainsFunc(step.OtherOwners, exists)
 	for _, owner := range step.OtherOwners {
-		absentOwners = append(absentOwners, owner.Ref.String())
+		addAbsentOwner(owner.Ref.String(), owner.Key, owner.UID)
 	}
 	if isOwnerless && !step.PrecedesOwner && !mayLoseOwners {
 		step.SetAction(kube.ActionSkip,

@@ -1,6 +1,7 @@
 package kinds
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/kube"
@@ -32,6 +33,30 @@ func RefuseIncompleteOwners(steps []*plan.Step, filter *kube.Filter) (isRefused 
 		}
 	}
 	return isRefused
+}
+
+// OmitUnneededOwners leaves an intermediate owner to its controller if --skip-conflicts omits all dependents for which it
+// would be recreated. If it has done so, the other steps must be evaluated again.
+func OmitUnneededOwners(steps []*plan.Step) (isOmitted bool) {
+	byKey := plan.IndexSteps(steps)
+	mayBeWritten := func(dependent *plan.Step) bool {
+		step := cmp.Or(byKey[dependent.Key], dependent)
+		isOmittedOwner := step.IsFinal && step.Action == kube.ActionSkip && len(step.RecreatedDependents) > 0
+		return step.Action != kube.ActionConflict && !isOmittedOwner
+	}
+	for _, owner := range steps {
+		if owner.Action != kube.ActionCreate || len(owner.RecreatedDependents) == 0 ||
+			slices.ContainsFunc(owner.RecreatedDependents, mayBeWritten) {
+			continue
+		}
+		for _, dependent := range owner.RecreatedDependents {
+			dependent.IsFinal = true // Without its owner, another evaluation would replace the conflict with a skip.
+		}
+		owner.SetFinalAction(kube.ActionSkip, "left to its controller, because its dependent %s is not written",
+			owner.RecreatedDependents[0].Ref)
+		isOmitted = true
+	}
+	return isOmitted
 }
 
 // refuseOwnerWithoutAdoption marks a conflict if the new UID of owner would make the garbage collector delete a

@@ -41,19 +41,56 @@ func trimOrdinal(claimName string) string { return strings.TrimRight(claimName, 
 
 // listClaimConsumers returns the StatefulSets that existed together with claim, and have a template for its name.
 func listClaimConsumers(g *graph.Graph, claim *graph.Incarnation) (links []graph.Link) {
-	prefix, setRef := claim.Ref, claim.Ref.ReplacePath(kube.PathStatefulSets)
-	prefix.Name = trimOrdinal(claim.Ref.Name)
-	// The names of the template and of the StatefulSet can both contain hyphens.
-	for setRef.Name = strings.TrimSuffix(prefix.Name, "-"); strings.Contains(setRef.Name, "-"); {
-		_, setRef.Name, _ = strings.Cut(setRef.Name, "-")
+	for _, setRef := range listPossibleConsumers(claim.Ref) {
 		for _, set := range g.ListIncarnations(setRef.GetKey()) {
 			if !set.IsRemovedAt(claim.CreateRevision) && !claim.IsRemovedAt(set.CreateRevision) &&
-				slices.Contains(listClaimPrefixes(setRef, set.GetLastVersion()), prefix) {
+				hasClaimTemplate(setRef, set.GetLastVersion(), claim.Ref) {
 				links = append(links, graph.Link{Incarnation: set, Relation: graph.Consumer})
 			}
 		}
 	}
 	return links
+}
+
+// listPossibleConsumers returns the StatefulSets whose names fit that of claim. The names of a template and of its
+// StatefulSet can both contain hyphens.
+func listPossibleConsumers(claim kube.Ref) (sets []kube.Ref) {
+	set := claim.ReplacePath(kube.PathStatefulSets)
+	for set.Name = strings.TrimSuffix(trimOrdinal(claim.Name), "-"); strings.Contains(set.Name, "-"); {
+		_, set.Name, _ = strings.Cut(set.Name, "-")
+		sets = append(sets, set)
+	}
+	return sets
+}
+
+func hasClaimTemplate(set kube.Ref, version *kube.Entry, claim kube.Ref) bool {
+	claim.Name = trimOrdinal(claim.Name)
+	return slices.Contains(listClaimPrefixes(set, version), claim)
+}
+
+func deletesScaledClaims(spec appsv1.StatefulSetSpec) bool {
+	policy := spec.PersistentVolumeClaimRetentionPolicy
+	return policy != nil && policy.WhenScaled == appsv1.DeletePersistentVolumeClaimRetentionPolicyType
+}
+
+// IsCondemnedClaim reports whether ref is a claim that a whenScaled policy deletes, because an intact Pod with its ordinal
+// is still to be scaled down after the Written steps.
+func (e *Evaluation) IsCondemnedClaim(ctx context.Context, ref kube.Ref) bool {
+	ordinal := ref.Name[len(trimOrdinal(ref.Name)):]
+	if ref.Path != kube.PathClaims || ordinal == "" {
+		return false
+	}
+	return slices.ContainsFunc(listPossibleConsumers(ref), func(setRef kube.Ref) bool {
+		set, podRef := e.GetResult(ctx, setRef.GetKey()), setRef.ReplacePath(kube.PathPods)
+		if set.IsTerminating() || !deletesScaledClaims(kube.ConvertEntry[appsv1.StatefulSet](set).Spec) ||
+			isAddedOrdinal(ordinal, set, nil) || !hasClaimTemplate(setRef, set, ref) {
+			return false
+		}
+		podRef.Name += "-" + ordinal
+		pod := e.GetLive(ctx, podRef.GetKey())
+		controller := pod.GetController()
+		return controller != nil && !pod.IsTerminating() && kube.IsSameObject(controller.UID, set.GetUID())
+	})
 }
 
 // addReplicaClaims handles the claims of the replicas that set adds. The controller would replace an absent one with an
@@ -84,13 +121,13 @@ func addReplicaClaim(p *plan.Planner, set *plan.Step, key string) {
 	holder, claim := p.Graph.FindLive(key), findReplicaClaim(p, set, key)
 	if slices.ContainsFunc(p.ListCandidates(key), func(step *plan.Step) bool { return step.CancelsDeletion }) {
 		for _, step := range p.ListCandidates(key) {
-			step.MayLoseOwners = true
+			step.Consumers = append(step.Consumers, set)
 		}
 		return
 	}
 	if p.Request.CancelDeletion && holder != nil && holder.DeletionRevision != 0 && len(p.ListCandidates(key)) == 0 {
 		step := p.AddCandidate(set, holder, holder.DeletionRevision-1)
-		step.MayLoseOwners, step.Choice = true, newReplicaClaimChoice(set, step)
+		step.Consumers, step.Choice = append(step.Consumers, set), newReplicaClaimChoice(set, step)
 		return
 	}
 	if holder != nil {
@@ -100,7 +137,7 @@ func addReplicaClaim(p *plan.Planner, set *plan.Step, key string) {
 	for _, step := range p.ListCandidates(key) {
 		// The selected claims of a deleted StatefulSet are recreated, so that their volumes can be restored afterwards.
 		step.RequiresVolume, isSelected = step.RequiresVolume || !set.IsReversed(), true
-		if step.MayLoseOwners = true; holder != nil && step.IsFinal && !step.ReplacesLive {
+		if step.Consumers = append(step.Consumers, set); holder != nil && step.IsFinal && !step.ReplacesLive {
 			step.Omit(replacedReason)
 		}
 		if !step.RestoresRevision() || !isUnboundClaim(step.Source) {
@@ -117,7 +154,7 @@ func addReplicaClaim(p *plan.Planner, set *plan.Step, key string) {
 		revision = min(revision, set.ReadRevision)
 	}
 	step := p.AddCandidate(set, claim, revision)
-	step.RequiresVolume, step.MayLoseOwners = true, true // A scale-down makes the replica's Pod the owner.
+	step.RequiresVolume, step.Consumers = true, append(step.Consumers, set)
 	switch {
 	case holder != nil:
 		step.Omit(replacedReason)
@@ -169,8 +206,9 @@ func classifyClaim(p *plan.Planner, claim *plan.Step) {
 	hasLiveReplica := claim.IsAbsent() && !claim.IsNamed &&
 		slices.ContainsFunc(claim.Deleted.Parents, func(set graph.Link) bool {
 			ordinal := claim.Ref.Name[len(trimOrdinal(claim.Ref.Name)):]
-			return set.Relation == graph.Consumer && set.GetLast().DeletionRevision == 0 &&
-				isAddedOrdinal(ordinal, getPlannedVersion(p, set.GetLast()), nil)
+			live := p.Graph.FindLive(set.Key) // A StatefulSet finds its claims by name, so it can be another object.
+			return set.Relation == graph.Consumer && live != nil && live.DeletionRevision == 0 &&
+				isAddedOrdinal(ordinal, getPlannedVersion(p, live), nil)
 		})
 	claim.RequiresVolume = !isVolumePlanned &&
 		(claim.RequiresVolume || hasLiveReplica || !claim.IsSelected && p.IsNewer(claim.Incarnation))
@@ -206,8 +244,7 @@ func (e *Evaluation) checkScaledClaims(ctx context.Context, step *plan.Step) {
 	const reason = "the old version removes replicas, and its whenScaled policy would delete their claims"
 	e.checkCondemnedClaims(ctx, step)
 	old := kube.ConvertEntry[appsv1.StatefulSet](step.Source).Spec
-	policy := old.PersistentVolumeClaimRetentionPolicy
-	if policy == nil || policy.WhenScaled != appsv1.DeletePersistentVolumeClaimRetentionPolicyType {
+	if !deletesScaledClaims(old) {
 		return
 	}
 	oldStart, oldEnd := getOrdinalRange(old)
@@ -254,8 +291,7 @@ func (e *Evaluation) RefuseCondemnedPods(ctx context.Context, steps []*plan.Step
 		set := getResult(setRef.GetKey())
 		spec := kube.ConvertEntry[appsv1.StatefulSet](set).Spec
 		selector, err := metav1.LabelSelectorAsSelector(spec.Selector)
-		if policy := spec.PersistentVolumeClaimRetentionPolicy; policy == nil || isAddedOrdinal(suffix, set, nil) ||
-			policy.WhenScaled != appsv1.DeletePersistentVolumeClaimRetentionPolicyType ||
+		if !deletesScaledClaims(spec) || isAddedOrdinal(suffix, set, nil) ||
 			err != nil || !selector.Matches(labels.Set(pod.Source.Object.Metadata.GetLabels())) {
 			continue
 		}

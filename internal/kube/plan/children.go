@@ -37,7 +37,7 @@ func (p *Planner) addChildren(parent *Step, baseRevision int64) {
 		revision := baseRevision
 		if child.Relation == graph.Consumer {
 			revision = child.BaseRevision // Its deletion can belong to a later cascade.
-		} else if !parent.IsAbsent() && child.Relation == graph.Container {
+		} else if (!parent.IsAbsent() || p.isNameTaken(parent)) && child.Relation == graph.Container {
 			revision = min(revision, findRecreatedOwnersBase(child.Incarnation))
 		}
 		step, sourceRevision := p.byObject[child.GetFirst()], findSourceRevision(child, revision)
@@ -182,11 +182,11 @@ func (p *Planner) linkOwners() {
 	}
 }
 
-// includeIntermediateOwners sets ownsRecreatedObject in the objects that rule 4 would otherwise leave to their
+// includeIntermediateOwners sets RecreatedDependents in the objects that rule 4 would otherwise leave to their
 // controller. A Pod is none of them: it would run beside its replacement.
 func (p *Planner) includeIntermediateOwners() {
 	for _, step := range p.candidates {
-		step.ownsRecreatedObject = false
+		step.RecreatedDependents = nil
 	}
 	pending := slices.DeleteFunc(slices.Clone(p.candidates), func(step *Step) bool {
 		return !step.isWritten() || p.isNameTaken(step)
@@ -196,16 +196,23 @@ func (p *Planner) includeIntermediateOwners() {
 			isReplaced := len(owner.Parents) == 0 && p.Graph.FindLive(owner.Key) != nil && !owner.Overwrites
 			// An undo also needs the owners that a prune left to the garbage collector. Data survives without them.
 			isOmitted := owner.isOutsideRequest && (pending[0].Ref.IsData() || p.IsNewer(owner.Deleted))
-			if owner.isRebuilt && !owner.isWritten() && !owner.isDisplaced && !isOmitted &&
+			if owner.isRebuilt && owner.omission != "" && !owner.isDisplaced && !isOmitted &&
 				owner.Ref.Path != kube.PathPods && !isReplaced && pending[0].refersSinceSource(owner.Deleted) {
-				owner.ownsRecreatedObject, pending = true, append(pending, owner)
+				if !owner.isWritten() {
+					pending = append(pending, owner)
+				}
+				owner.RecreatedDependents = append(owner.RecreatedDependents, pending[0])
 			}
 		}
 	}
 }
 
-// refersSinceSource reports whether the source of a step that IsReversed, or a later version, refers to owner.
+// refersSinceSource reports whether the source of a step that IsReversed, or a later version, refers to owner. The
+// source of finalized data is its last version, which would still refer to each former owner without that cascade.
 func (s *Step) refersSinceSource(owner *graph.Incarnation) bool {
+	if s.mayBeFinalized && slices.Contains(s.Deleted.Parents, graph.Link{Incarnation: owner, Relation: graph.FormerOwner}) {
+		return true
+	}
 	return owner.IsOwnerOf(s.Source) || slices.ContainsFunc(s.Deleted.Versions, func(version *kube.Entry) bool {
 		return version.ModRevision > s.GetSourceRevision() && owner.IsOwnerOf(version)
 	})
@@ -213,12 +220,12 @@ func (s *Step) refersSinceSource(owner *graph.Incarnation) bool {
 
 // isWritten reports whether the rules so far write the step's object.
 func (s *Step) isWritten() bool {
-	return s.Incarnation != nil && !s.isDisplaced && (s.omission == "" || s.ownsRecreatedObject)
+	return s.Incarnation != nil && !s.isDisplaced && (s.omission == "" || len(s.RecreatedDependents) > 0)
 }
 
 // completeStep turns the classification of step into its action, and applies rule 5.
 func (p *Planner) completeStep(step *Step) {
-	if step.ownsRecreatedObject {
+	if len(step.RecreatedDependents) > 0 {
 		step.Require()
 	}
 	if step.omission != "" {
@@ -254,19 +261,44 @@ func (p *Planner) completeStep(step *Step) {
 	if step.Overwrites && !step.IsFinal || step.isIncluded && !step.IsAbsent() {
 		step.keepLiveFields(p.Request, p.Graph.FindLive(step.Key).GetLastVersion())
 	}
-	step.MayLoseOwners = step.MayLoseOwners || step.IsReversed() && step.survivesSourceOwners()
+	step.MayLoseOwners = step.MayLoseOwners || step.IsReversed() && step.survivesSourceOwners() ||
+		slices.ContainsFunc(step.Consumers, func(consumer *Step) bool { return !consumer.isDisplaced })
 	if step.IsReversed() {
 		step.OtherOwners = step.listOtherOwners()
 	}
 	if !step.IsAbsent() {
 		return
 	}
-	deleted := step.Deleted
-	// The garbage collector caches the UID of a deleted owner as absent. Only a complete history shows that it owned
-	// nothing.
-	step.HadDependents = deleted.UID != step.SourceUID || deleted.Removal.IsExpired ||
-		slices.Contains(PodOwnerResources, step.Ref.Path) || p.Graph.HadDependents(deleted)
+	step.HadDependents = step.Deleted.UID != step.SourceUID || p.mayHaveHadDependents(step.Deleted)
 	p.assignUID(step)
+	for _, reference := range step.Source.ListOwners() {
+		for _, owner := range p.Graph.ListRemovedOwners(reference) {
+			if p.isCachedAsAbsent(owner) {
+				step.CachedOwnerUIDs = append(step.CachedOwnerUIDs, owner.UID)
+			}
+		}
+	}
+}
+
+// mayHaveHadDependents is false only if a complete history shows that the removed object owned nothing. Otherwise the
+// garbage collector may have cached its UID as absent.
+func (p *Planner) mayHaveHadDependents(object *graph.Incarnation) bool {
+	return object.Removal.IsExpired || slices.Contains(PodOwnerResources, object.Ref.Path) || p.Graph.HadDependents(object)
+}
+
+// isCachedAsAbsent reports whether no dependent may refer to the UID of the removed object owner. The scan omits
+// versions of the dependents of one that a restore has recreated, so only a collected dependent is evidence for that.
+func (p *Planner) isCachedAsAbsent(owner *graph.Incarnation) bool {
+	isCached, isKnown := p.cachedOwners[owner]
+	if !isKnown {
+		isCollected := func(child graph.Link) bool {
+			return child.Relation == graph.Owner && child.IsCascaded && owner.IsDeletedAt(child.DeletionRevision)
+		}
+		isCached = slices.ContainsFunc(owner.Children, isCollected) || !owner.OrphansDependents() &&
+			(slices.Contains(PodOwnerResources, owner.Ref.Path) || owner.Next == nil && p.mayHaveHadDependents(owner))
+		p.cachedOwners[owner] = isCached
+	}
+	return isCached
 }
 
 // listOtherOwners returns the OtherOwners of a step that IsReversed.
@@ -274,8 +306,9 @@ func (s *Step) listOtherOwners() (owners []*graph.Incarnation) {
 	// Rule 4 reads the owners at the deletion, unless a revision or a recreated parent asks for an ownerless source.
 	needsOwner := len(s.Source.ListOwners()) > 0 || s.Rule == RuleUndelete && len(s.Parents) == 0 && s.IsAbsent()
 	for _, parent := range s.Deleted.Parents {
-		// As in rule 3, a former owner does not count once a restore has recreated it without that reference.
-		if parent.Relation == graph.FormerOwner && parent.Next != nil &&
+		// As in rule 3, a former owner that a restore has recreated without that reference replaces no absent owner of
+		// the source.
+		if len(s.Source.ListOwners()) > 0 && parent.Relation == graph.FormerOwner && parent.Next != nil &&
 			parent.Next.CreateRevision < s.Deleted.DeletionRevision {
 			continue
 		}

@@ -236,10 +236,8 @@ func (p *Planner) addFinalizedOriginal(step *Step) {
 }
 
 func (p *Planner) addFinalizedObject(step *Step, object *graph.Incarnation, finalizedName string) {
-	// The step's object keeps its former dependent alive, even if the owners that remained are absent.
-	wasOwned := slices.Contains(object.Parents, graph.Link{Incarnation: step.Deleted, Relation: graph.FormerOwner})
 	if planned := p.byObject[object.GetFirst()]; planned != nil {
-		planned.MayLoseOwners = planned.MayLoseOwners || wasOwned
+		planned.mayBeFinalized = true
 		// With a parent, a selected object whose name is taken is a choice.
 		if len(planned.Parents) == 0 && planned != step && p.isNameTaken(planned) {
 			planned.Parents = []*Step{step}
@@ -247,7 +245,7 @@ func (p *Planner) addFinalizedObject(step *Step, object *graph.Incarnation, fina
 		return
 	}
 	added := p.AddCandidate(step, object, object.DeletionRevision-1)
-	added.MayLoseOwners, added.Choice = wasOwned, &Choice{
+	added.mayBeFinalized, added.Choice = true, &Choice{
 		Kind: ChoiceFinalizedData, Revisions: []int64{object.DeletionRevision - 1},
 		Reason: fmt.Sprintf("it was deleted in revision %d, possibly by a finalizer of %s",
 			object.DeletionRevision, finalizedName),

@@ -129,7 +129,9 @@ func (p *Planner) refusePendingDeletions(
 		// An intact Pod is adopted, and a controlled one is rebuilt.
 		isHandledPod := object.Ref.Path == kube.PathPods &&
 			(object.DeletionRevision == 0 || object.GetLastVersion().GetController() != nil)
-		if isVisited[object] || isRetained[object] || isHandledPod || p.IsCanceled(object) {
+		// Rule 3 does not recreate an object whose deletion precedes this incarnation of its owner.
+		if isVisited[object] || isRetained[object] || isHandledPod || p.IsCanceled(object) ||
+			object.IsDeletedAt(owner.CreateRevision) {
 			continue
 		}
 		isVisited[object] = true

@@ -47,7 +47,7 @@ func SelectSteps(g *graph.Graph, request kube.Request) (steps []*Step) {
 	for _, key := range slices.Sorted(maps.Keys(request.Includes)) {
 		steps = append(steps, newIncludedStep(g, request, key))
 	}
-	return steps
+	return omitRecreatedChildren(g, steps)
 }
 
 // selectLastDeleted applies rule 1.
@@ -144,18 +144,37 @@ func (s *Step) selectAtRevision(g *graph.Graph, request kube.Request) (isSelecte
 	object := g.FindLastCreated(s.Key, s.ReadRevision)
 	if object != nil && (!object.IsDeletedAt(s.ReadRevision) || !object.IsRemovedAt(request.Revision)) {
 		s.SetSource(object, s.ReadRevision)
-		// The batches of an interrupted restore can have separated a Namespace or CRD from its content.
-		if last := object.GetLast(); s.Deleted == nil && last != object && s.Ref.HasContent() {
+		// A repetition covers the children that the revision alone does not select: the content of a Namespace or CRD,
+		// and those of an object that was terminating.
+		if last := object.GetLast(); s.Deleted == nil && last != object &&
+			(s.Ref.HasContent() || last.Previous.IsDeletedAt(request.Revision)) {
 			s.Deleted = last.Previous
-		}
-	} else if live := g.FindLive(s.Key); live != nil {
-		for earlier := live.Previous; earlier != nil; earlier = earlier.Previous {
-			if earlier.CreateRevision <= s.ReadRevision && earlier.IsCascadeRunningAt(s.ReadRevision) {
-				return false // Rule 3 recreates it for this revision, so it is not newer.
-			}
 		}
 	}
 	return s.IsNamed || g.SelectedKeys[s.Key] > s.ReadRevision
+}
+
+// omitRecreatedChildren removes each step without a source whose live object is not newer, because rule 3 recreates it
+// for the object of another step. The scan reads the cascades of only those objects.
+func omitRecreatedChildren(g *graph.Graph, steps []*Step) []*Step {
+	isRestored := map[*graph.Incarnation]bool{}
+	for _, step := range steps {
+		if step.Incarnation != nil && step.Incarnation.IsRemoved() {
+			isRestored[step.Incarnation] = true
+		}
+	}
+	return slices.DeleteFunc(steps, func(step *Step) bool {
+		live := g.FindLive(step.Key)
+		if live == nil || step.Incarnation != nil || step.IsFinal || !step.RestoresRevision() {
+			return false
+		}
+		for earlier := live.Previous; earlier != nil; earlier = earlier.Previous {
+			if earlier.CreateRevision <= step.ReadRevision && earlier.IsCascadeRunningAt(step.ReadRevision, isRestored) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 func newIncludedStep(g *graph.Graph, request kube.Request, key string) *Step {

@@ -56,6 +56,8 @@ type Step struct {
 	// CascadeOwner is the selected ancestor of an object that is not selected.
 	Parents, Owners []*Step
 	CascadeOwner    *Step
+	// RecreatedDependents are the only reason why rule 4 does not leave the object to its controller, if it has any.
+	RecreatedDependents []*Step
 	// IsNamed marks the key that the request names: a skip of it is a conflict. ReplacesLive is false if a live object
 	// is left as it is. IsFinal marks a decision that does not depend on the live state.
 	IsSelected, IsNamed, ReplacesLive, IsFinal bool
@@ -64,6 +66,9 @@ type Step struct {
 	// nothing.
 	NewUID        types.UID
 	HadDependents bool
+	// CachedOwnerUIDs are the UIDs of the owners in Source that the garbage collector may have cached as absent. An
+	// owner can exist under one of them, such as a Job with orphaned Pods.
+	CachedOwnerUIDs []types.UID
 	// Overwrites is true if the live object of Key is another one, and gets the content of Incarnation.
 	Overwrites bool
 	// CancelsDeletion is true if Deleted is still terminating, and the step removes the marks of its deletion.
@@ -74,6 +79,9 @@ type Step struct {
 	// dependents.
 	MayLoseOwners, ReleasesDependents bool
 	Survivors                         []Survivor
+	// Consumers holds, for a claim, the StatefulSets that add its replica. Each that gets its name implies MayLoseOwners,
+	// because a scale-down makes the replica's Pod the owner.
+	Consumers []*Step
 	// Adopters is set for a live object whose references to these deleted owners are updated. DeletedOwners replaces it
 	// if the plan also restores that object. Both put the step into the batch of these steps.
 	Adopters, DeletedOwners []*Step
@@ -88,13 +96,15 @@ type Step struct {
 	Placement
 
 	// omission is the reason not to write the object. isRebuilt is true if that is only its controller.
-	omission                       string
-	isRebuilt, ownsRecreatedObject bool
+	omission  string
+	isRebuilt bool
 	// isOutsideRequest marks a child that --prune or --written-in omits, unless an adapter requires it. isDisplaced
 	// marks an object whose name, or that of all its parents, another object gets.
 	isIncluded, isOutsideRequest, isDisplaced bool
 	// hasBaseValue is true if rule 3 has chosen ReadRevision.
 	hasBaseValue, hasChildrenAdded bool
+	// mayBeFinalized marks data that a finalizer can have deleted during the cascade of another step.
+	mayBeFinalized bool
 }
 
 // AdapterState passes the decisions of adapters to the evaluation.
@@ -143,6 +153,8 @@ type EvaluationState struct {
 	// HasLiveSelector marks live Endpoints whose live Service has a selector, so that the endpoints controller updates
 	// them.
 	HasLiveSelector bool
+	// DeletedJobs are the finished Jobs that a history limit or a time to live deletes because the step is written.
+	DeletedJobs []*kube.Entry
 	// PrecedesOwner marks a rollout record that is written before its held owner, and without a reference to it.
 	PrecedesOwner bool
 	// UndeleteGuard, if not zero, is the guard revision of the server's own undelete, which alone can write the step.
@@ -263,6 +275,15 @@ func (s *Step) SetLive(live *kube.Entry) {
 	if bytes.Equal(s.Merged, s.Source.Object.Value) {
 		s.Merged = nil
 	}
+}
+
+// GetResult returns the version that an evaluated write leaves, which is nil for a deletion.
+func (s *Step) GetResult() *kube.Entry {
+	if s.Value == nil || s.Source == nil {
+		return s.Source
+	}
+	object, err := kube.Decode(s.Key, s.Value)
+	return kube.NewEntry(s.Source.KeyValue, object, err)
 }
 
 // EditValue applies edit to the value that the step writes.

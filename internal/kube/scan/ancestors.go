@@ -62,6 +62,7 @@ func (s *scanner) readParents(ctx context.Context, children []*kube.Entry) {
 			}
 		}
 		children = append(deletedParents, s.readDeletedParents(ctx, firstUses)...)
+		s.readDeletionMarks(ctx, children) // The cascade of a Pod that owns something begins with its mark.
 	}
 }
 

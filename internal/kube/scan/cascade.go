@@ -60,9 +60,12 @@ func listEarlierCascades(roots []*graph.Incarnation) (earlier []*graph.Incarnati
 		baseRevision = min(baseRevision, root.BaseRevision)
 	}
 	for _, object := range listDescendants(roots) {
-		for _, child := range object.Children {
-			if child.Relation == graph.Consumer && child.IsRemoved() && child.BaseRevision < baseRevision {
-				earlier = append(earlier, child.Incarnation)
+		// A recreated StatefulSet needs the claims of its earlier incarnations too.
+		for consumer := object; consumer != nil; consumer = consumer.Previous {
+			for _, child := range consumer.Children {
+				if child.Relation == graph.Consumer && child.IsRemoved() && child.BaseRevision < baseRevision {
+					earlier = append(earlier, child.Incarnation)
+				}
 			}
 		}
 	}
@@ -181,6 +184,7 @@ func (s *scanner) readLaterDeletions(
 	if len(removals) > maxPlanKeys && countRemovedKeys(removals) > maxPlanKeys {
 		s.err = cmp.Or(s.err, errTooManyKeys)
 	}
+	readScope := *scope
 	for _, version := range s.readRemovedVersions(ctx, removals, func(string) bool { return true }) {
 		if slices.ContainsFunc(version.ListOwners(),
 			func(owner metav1.OwnerReference) bool { return containerUIDs[owner.UID] }) {
@@ -188,7 +192,13 @@ func (s *scanner) readLaterDeletions(
 		}
 	}
 	if options.DeletionsOnly {
-		return s.addPuts(ctx, *scope, changes, options.MinRevision)
+		changes = s.addPuts(ctx, *scope, changes, options.MinRevision)
+	}
+	if s.readOwnedPods(ctx, readScope, roots, changes) {
+		if options.DeletionsOnly && !scope.AllNamespaces {
+			changes = s.listChanges(ctx, scope.getSelection(), client.ListOptions{MinRevision: options.MinRevision})
+		}
+		scope.AllNamespaces, scope.AllPods = true, true
 	}
 	return changes
 }

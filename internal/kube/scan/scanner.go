@@ -192,7 +192,21 @@ func (s *scanner) readVersions(ctx context.Context, reads []read) []*kube.Entry 
 // readEarlierVersions adds the predecessors of versions in their incarnations, until one is intact and was current at
 // minRevision. Most terminating objects are Pods that a controller replaces, for which only minRevision counts.
 func (s *scanner) readEarlierVersions(ctx context.Context, versions []*kube.Entry, minRevision int64) {
+	s.readPredecessors(ctx, versions, minRevision, map[string]bool{})
+}
+
+// readDeletionMarks adds the predecessors of the terminating ones among versions, also of controlled Pods, until one is
+// intact.
+func (s *scanner) readDeletionMarks(ctx context.Context, versions []*kube.Entry) {
 	isFollowed := map[string]bool{}
+	for _, version := range versions {
+		isFollowed[string(version.Key)] = true
+	}
+	s.readPredecessors(ctx, versions, math.MaxInt64, isFollowed)
+}
+
+// readPredecessors is readEarlierVersions. isFollowed holds the keys whose first terminating version is needed.
+func (s *scanner) readPredecessors(ctx context.Context, versions []*kube.Entry, minRevision int64, isFollowed map[string]bool) {
 	for len(versions) > 0 {
 		var reads []read
 		for _, version := range versions {

@@ -78,6 +78,10 @@ func (g *Gateway) findHiddenDependencies(ctx context.Context, planned *apply.Pla
 	var request protocol.DependencyRequest
 	refusals := map[*plan.Step]string{}
 	for _, step := range planned.Steps {
+		for _, job := range step.DeletedJobs {
+			request.Writes = append(request.Writes,
+				protocol.PlannedWrite{Key: string(job.Key), Revision: job.ModRevision, Action: kube.ActionDelete})
+		}
 		write := protocol.PlannedWrite{Key: step.Key, Revision: step.ReadRevision, Action: step.Action}
 		switch {
 		case step.Ref.Namespace == "" && step.Action.IsWrite():
@@ -111,6 +115,12 @@ func (g *Gateway) findHiddenDependencies(ctx context.Context, planned *apply.Pla
 	for _, step := range planned.Steps {
 		if reason := response.Refusals[step.Key]; reason != "" {
 			refusals[step] = kinds.AppendRevctlCommand(reason, step)
+		}
+		for _, job := range step.DeletedJobs {
+			if reason := response.Refusals[string(job.Key)]; reason != "" {
+				refusals[step] = kinds.AppendRevctlCommand(
+					fmt.Sprintf("job/%s would be deleted, and %s", job.Object.Metadata.GetName(), reason), step)
+			}
 		}
 	}
 	return refusals, err

@@ -5,12 +5,15 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	appsv1 "k8s.io/api/apps/v1"
+	batchv1 "k8s.io/api/batch/v1"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
@@ -22,17 +25,19 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/apply"
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+	"github.com/voskar-cloud/revstore/internal/kube/plan"
 	"github.com/voskar-cloud/revstore/internal/kube/scan"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 	"github.com/voskar-cloud/revstore/rewind/internal/protocol"
 )
 
-// newPruneClient returns the client of an in-process API server that reports no hidden dependency, and calls
-// deleteObject for each DELETE.
-func newPruneClient(t *testing.T, deleteObject func(metav1.DeleteOptions)) *rest.RESTClient {
+// newPruneClient returns the client of an in-process API server that reports a hidden dependent for each of hiddenKeys
+// that a request deletes, and calls deleteObject for each DELETE.
+func newPruneClient(t *testing.T, deleteObject func(metav1.DeleteOptions), hiddenKeys ...string) *rest.RESTClient {
 	httpClient := fake.CreateHTTPClient(func(request *http.Request) (*http.Response, error) {
-		var response any = &protocol.DependencyResponse{}
+		refusals := map[string]string{}
+		var response any = &protocol.DependencyResponse{Refusals: refusals}
 		if request.Method == http.MethodDelete {
 			var options metav1.DeleteOptions
 			require.NoError(t, json.NewDecoder(request.Body).Decode(&options))
@@ -40,6 +45,13 @@ func newPruneClient(t *testing.T, deleteObject func(metav1.DeleteOptions)) *rest
 			response = &metav1.Status{Status: metav1.StatusSuccess}
 		} else {
 			require.Equal(t, protocol.MethodCheckDependencies, path.Base(request.URL.Path))
+			var query protocol.DependencyRequest
+			require.NoError(t, json.NewDecoder(request.Body).Decode(&query))
+			for _, write := range query.Writes {
+				if write.Action == kube.ActionDelete && slices.Contains(hiddenKeys, write.Key) {
+					refusals[write.Key] = "it has a hidden dependent"
+				}
+			}
 		}
 		body, err := protocol.EncodeMessage(response)
 		require.NoError(t, err)
@@ -52,6 +64,18 @@ func newPruneClient(t *testing.T, deleteObject func(metav1.DeleteOptions)) *rest
 	api, err := rest.UnversionedRESTClientForConfigAndClient(config, httpClient)
 	require.NoError(t, err)
 	return api
+}
+
+func TestHistoryLimitIsRefusedIfJobHasHiddenDependent(t *testing.T) {
+	const cronJobKey, jobKey = "/registry/cronjobs/shop/billing", "/registry/jobs/shop/billing-1"
+	job, err := kube.Decode(jobKey, []byte(kubetest.Encode(&batchv1.Job{ObjectMeta: kubetest.NewMetadata("billing-1")})))
+	require.NoError(t, err)
+	step := &plan.Step{Key: cronJobKey, Ref: kube.ParseKey(kube.DefaultPrefix+"/", cronJobKey), Action: kube.ActionUpdate}
+	step.DeletedJobs = []*kube.Entry{kube.NewEntry(&mvccpb.KeyValue{Key: []byte(jobKey), ModRevision: 2}, job, nil)}
+	gateway := &Gateway{namespace: "shop", api: newPruneClient(t, nil, jobKey)}
+	refusals, err := gateway.findHiddenDependencies(t.Context(), &apply.Plan{Steps: []*plan.Step{step}})
+	require.NoError(t, err)
+	require.Contains(t, refusals[step], "job/billing-1 would be deleted, and it has a hidden dependent")
 }
 
 func TestPruneRefusesAdoptionSinceRecheck(t *testing.T) {

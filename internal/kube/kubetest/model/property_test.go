@@ -106,6 +106,25 @@ func TestFormerlyWrongPlans(t *testing.T) {
 		{"DependentOfSkippedRescueIsConflict", model.ConcurrentFiltered, 5823},
 		{"ClaimOfTerminatingPodIsKept", model.ConcurrentIncident, 9024385},
 		{"JobCompletedByLateSuccessIsOmitted", model.Racing, 6042137},
+		{"DependentOmitsCachedUIDOfJob", model.Sequential, 33026931},
+		{"DependentOmitsCachedRenewedUIDOfJob", model.Reverted, 42109629},
+		{"ClaimOfEarlierIncarnationHasItsCascade", model.Sequential, 33107619},
+		{"PrunedOwnerAtDeletionCountsAsAbsent", model.Sequential, 41068682},
+		{"AnyRecreatedFormerOwnerKeepsFinalizedData", model.Sequential, 33087624},
+		{"DisplacedStatefulSetNeedsNoClaim", model.Racing, 42404959},
+		{"VolumeOfCondemnedClaimIsConflict", model.Racing, 8022048},
+		{"UnselectedCascadePreventsNoPrune", model.Incident, 42303393},
+		{"RepetitionKeepsOverwrittenChild", model.ConcurrentFiltered, 2966},
+		{"RepetitionKeepsOverwrittenChildOfRecreatedOwner", model.ConcurrentFiltered, 42301016},
+		{"RepetitionInOverwrittenNamespaceKeepsBaseRevision", model.Filtered, 42405709},
+		{"OwnerOfSkippedConflictIsLeftToController", model.ConcurrentFiltered, 42105890},
+		{"DependentOfEarlierIncarnationIsNoConflict", model.Filtered, 42005182},
+		{"PruneKeepsControlledDependentWithConflict", model.ConcurrentFiltered, 51001411},
+		{"CascadeOfOwningPodBeginsWithItsMark", model.ConcurrentFiltered, 52004353},
+		{"SkippedFormerOwnerKeepsNoFinalizedData", model.Filtered, 52011941},
+		{"UnreadVersionCachesNoUID", model.Racing, 52008766},
+		{"RecreatedFormerOwnerCountsForOwnerlessSource", model.ConcurrentFiltered, 53003522},
+		{"RecreatedJobDisplacesNoFinishedJob", model.Filtered, 53013957},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			if run := model.RunSeed(test.scenario, test.seed, modeladapter.PlanRewind); run.Violation != nil {
@@ -115,14 +134,18 @@ func TestFormerlyWrongPlans(t *testing.T) {
 	}
 }
 
+// TestRepetitionLeavesClaimToOverwrittenStatefulSet has a user's deletion under a deleted Namespace, so only the twin
+// of its history can be right.
+func TestRepetitionLeavesClaimToOverwrittenStatefulSet(t *testing.T) {
+	run := model.RunSeed(model.ConcurrentFiltered, 42309074, modeladapter.PlanRewind)
+	require.True(t, hasTwin(model.ConcurrentFiltered, run), run.Violation)
+}
+
 // openViolations has the seeds of the open histories of journal/rewind-oracle.md.
 var openViolations = map[model.Scenario][]uint64{
-	model.Sequential:         {33026931, 33051023, 33087624, 33107619, 41068682},
-	model.Racing:             {8022048, 33013121, 42009749, 42029382, 42404959},
-	model.ConcurrentFiltered: {2966, 42105890, 42301016, 42307520, 42309074, 42309235},
-	model.Incident:           {42303393},
-	model.Reverted:           {42109629},
-	model.Filtered:           {42005182, 42405709},
+	model.Sequential:         {33051023},
+	model.Racing:             {33013121, 42009749, 42029382},
+	model.ConcurrentFiltered: {42307520, 42309235},
 }
 
 func TestOpenViolations(t *testing.T) {
