@@ -21,6 +21,9 @@ var ciphertextPrefix = []byte("k8s:enc:")
 // IsCiphertext reports whether value is known to have no content in common with any other value, or with itself.
 func IsCiphertext(value []byte) bool { return bytes.HasPrefix(value, ciphertextPrefix) }
 
+// ContainsCiphertext reports whether such a value starts anywhere in data.
+func ContainsCiphertext(data []byte) bool { return bytes.Contains(data, ciphertextPrefix) }
+
 // areUnrelated reports whether target looks like random data, and none of its probed strings occurs elsewhere.
 func (e *Encoder) areUnrelated(base, target []byte) bool {
 	if len(target) < minProbedBytes {

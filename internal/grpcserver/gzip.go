@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/flate"
 	"google.golang.org/grpc/mem"
 
+	"github.com/voskar-cloud/revstore/internal/delta"
 	"github.com/voskar-cloud/revstore/internal/freelist"
 )
 
@@ -20,8 +21,10 @@ const (
 	minSavingDivisor   = 8
 	// maxPrivateBytes bounds a first buffer that is left uncompressed, because it holds what differs between streams.
 	maxPrivateBytes = 64
-	sharedBodyCount = 1024
-	gzipHeader      = "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"
+	// firstValueSearchBytes covers the header of a response, its first key and the start of that key's value.
+	firstValueSearchBytes = 512
+	sharedBodyCount       = 1024
+	gzipHeader            = "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"
 )
 
 // IsCompressing reports whether the client accepts gzip and its link is congested.
@@ -74,6 +77,11 @@ var (
 // compressMessage returns nil if message is incompressible. The result is a single gzip member, because not every
 // client decodes a sequence: a stored block with the private bytes, then the shared blocks.
 func (c *gzipCompressor) compressMessage(message mem.BufferSlice) mem.BufferSlice {
+	// kube-apiserver encrypts all values of a resource or none, and a response is for one resource.
+	var start [firstValueSearchBytes]byte
+	if delta.ContainsCiphertext(start[:message.CopyTo(start[:])]) {
+		return nil
+	}
 	var private []byte
 	body := message
 	if message[0].Len() <= maxPrivateBytes {

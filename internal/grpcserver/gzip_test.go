@@ -32,6 +32,14 @@ func TestMessagesWithEqualBodiesShareOneCompression(t *testing.T) {
 	require.Nil(t, compressor.compressMessage(mem.BufferSlice{random}))
 }
 
+func TestMessageIsNotCompressedIfItsFirstValueIsCiphertext(t *testing.T) {
+	var compressor gzipCompressor
+	key, ciphertext := mem.SliceBuffer("/registry/pods/a"), mem.SliceBuffer("k8s:enc:aesgcm:v1:key-1:")
+	text := mem.SliceBuffer(bytes.Repeat([]byte("event"), 1000))
+	require.Nil(t, compressor.compressMessage(mem.BufferSlice{key, ciphertext, text}))
+	require.NotNil(t, compressor.compressMessage(mem.BufferSlice{key, text, ciphertext}))
+}
+
 func TestHoldTimeDoublesOnlyIfCongestionReturnsSoon(t *testing.T) {
 	var state congestionState
 	now := time.Now()
