@@ -129,6 +129,34 @@ func TestReadsThatOnlyFillTheBuffersOfAStreamWaitForTheBackgroundShare(t *testin
 	require.Positive(t, exemptCount)
 }
 
+func TestWatcherThatFallsBehindItsFeedSkipsTheInitialReads(t *testing.T) {
+	const valueBytes, roundCount, backlogCount = 32 << 10, 64, 100
+	clock := new(admissiontest.Clock)
+	controller := admission.NewController(admission.Config{Clock: clock, Sleep: clock.Sleep})
+	delayedCount := 0
+	scheduleRead := func(delay time.Duration, read func()) {
+		if delay > 0 {
+			delayedCount++
+		}
+		go read()
+	}
+	store := newTestStore(t, watch.Config{RecentBytes: 4 * valueBytes, Admission: controller, ScheduleRead: scheduleRead})
+	stream := store.openStream(watch.StreamOptions{})
+	stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a")})
+	for range roundCount {
+		store.putValues("a", 1, valueBytes)
+		stream.pollOnce()
+	}
+	store.putValues("a", backlogCount, valueBytes)
+	for range 4 {
+		controller.WaitToSend(admission.Backup, 1<<20) // This exhausts the share.
+		responses, _ := stream.pollOnce()
+		require.GreaterOrEqual(t, len(responses[0].Events), roundCount/4, "the read is smaller than a quarter of the taken events")
+		store.putValues("b", backlogCount, 1) // The writes outrun the watcher.
+	}
+	require.Equal(t, 1, delayedCount, "only the first read has no deficit")
+}
+
 func TestExemptReadWaitsForOtherWatchersOnlyWhileItsDeficitIsSmall(t *testing.T) {
 	clock := new(admissiontest.Clock)
 	controller := admission.NewController(admission.Config{Clock: clock, Sleep: clock.Sleep})

@@ -108,7 +108,7 @@ func newWatcherGroup(watchers []*watcher) *watcherGroup {
 // startGroupRead makes read a turn of the stream's group.
 func (s *Stream) startGroupRead(read *storageRead) {
 	hub, group, blockFormat := s.hub, s.group, s.blockFormat
-	isExempt := hub.recordStorageRead(&group.catchUp, group.nextRevision) && group.catchUp.readCount > initialReadCount
+	isExempt := hub.recordStorageRead(&group.catchUp, group.nextRevision) && group.catchUp.isReceiving()
 	hub.config.ScheduleRead(0, func() {
 		defer read.signalDone()
 		replayer, memory := hub.replayer, s.options.PageMemory
@@ -144,7 +144,7 @@ func (g *watcherGroup) readEvents(hub *Hub) (isSuccessful bool) {
 	}
 	query := storage.EventQuery{
 		Keys: g.bounds, MinRevision: g.nextRevision, MaxRevision: min(hubRevision, g.nextRevision+maxReplayRevisions-1),
-		WithPrevious: g.withPrevious, ReadAheadBytes: replayer.buffers.getReadBytes(g.catchUp.readBytes / rampDivisor),
+		WithPrevious: g.withPrevious, ReadAheadBytes: replayer.buffers.getReadBytes(g.catchUp.getMaxReadBytes()),
 		AcceptsDelta: func(key []byte) (isUnwatched bool) { // The values of those keys are not rebuilt.
 			isUnwatched = true
 			g.feeds.visitContaining(key, func(*feed) { isUnwatched = false })

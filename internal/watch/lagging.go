@@ -112,7 +112,7 @@ func (s *Stream) startReplay(read *storageRead) {
 	if created == nil {
 		return
 	}
-	isExempt = isExempt && watcher.catchUp.readCount > initialReadCount
+	isExempt = isExempt && watcher.catchUp.isReceiving()
 	// More watchers can join during the delay, so a throttled member also decodes less.
 	delay := replayer.controller.GetBackgroundDelay()
 	if isExempt {

@@ -45,7 +45,7 @@ func (s *Stream) Poll() (responses []wire.WatchResponse, hasMore bool, err error
 		if quota.isDeferred {
 			s.signalWake()
 		}
-		quota.watcher.catchUp = catchUp{}
+		quota.watcher.catchUp.recordRecentEvents(quota.sizeBytes)
 		s.addEvents(quota.watcher, quota.completedRevision, quota.encodeEvents())
 		if quota.large != nil {
 			s.addLargeRevision(quota.watcher, quota.large)

@@ -20,7 +20,7 @@ const (
 	maxReplayOutputs = 16
 	// maxSharedReadBytes bounds a read times the number of its watchers.
 	maxSharedReadBytes = 8 << 20
-	// rampDivisor limits a read to a fraction of the history that its watcher has taken. The reads of a client that
+	// rampDivisor limits a read to a fraction of the events that its watcher has taken. The reads of a client that
 	// does not receive therefore stay at the smallest size.
 	rampDivisor = 4
 	// A revision is large if it exceeds both its read and this many turns.
@@ -110,7 +110,7 @@ func (r *replayer) acquireView(revision kv.Revision) (storage.View, kv.Revision,
 // joinReplay adds request to a read, which passes its result to takeResult. If no waiting read fits, it returns a new
 // one, which the caller must run.
 func (r *replayer) joinReplay(watcher *watcher, request replayRequest, takeResult func(*replay, *replayOutput)) *replay {
-	feed, maxBytes := watcher.feed, watcher.catchUp.readBytes/rampDivisor
+	feed, maxBytes := watcher.feed, watcher.catchUp.getMaxReadBytes()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	tryJoin := func(read *replay) bool {
