@@ -18,6 +18,7 @@ type Client struct {
 	pendingCost atomic.Int64
 	// remainingDecodeCount is the number of writes that are exempt from an early refusal because they may be small.
 	remainingDecodeCount atomic.Int64
+	isLastWriteSmall     atomic.Bool
 	// lastGrantTime is the logicalTime at which the client last ended a wait for a FairSemaphore.
 	lastGrantTime atomic.Uint64
 }
@@ -28,6 +29,9 @@ func NewClient() *Client {
 	client.lastGrantTime.Store(client.ID)
 	return client
 }
+
+// IsLastWriteSmall reports whether the client's last proposal was below SmallWriteBytes. c may be nil.
+func (c *Client) IsLastWriteSmall() bool { return c != nil && c.isLastWriteSmall.Load() }
 
 type clientKey struct{}
 

@@ -112,6 +112,9 @@ func getCost(sizeBytes int) int64 { return int64(1 + sizeBytes/bytesPerCost) }
 func (c *Controller) NewCharge(client *Client, sizeBytes int, isBacklogged bool) Charge {
 	charge := Charge{client: client, cost: int32(getCost(sizeBytes)), sizeBytes: int32(sizeBytes)}
 	isSmall := client != nil && sizeBytes < SmallWriteBytes
+	if client != nil {
+		storeIfChanged(&client.isLastWriteSmall, isSmall)
+	}
 	if isSmall {
 		if remainingCount := client.remainingDecodeCount.Load(); remainingCount < maxDecodedWriteCount {
 			client.remainingDecodeCount.Store(max(remainingCount, 0) + decodedWritesPerSmallWrite)

@@ -21,6 +21,9 @@ const (
 // The sockets are examined only after a reader has waited minReaderDelay, which shows a shortage of processors.
 const minReaderDelay = time.Millisecond
 
+// While readers of small writes are favored, the other readers with a backlog yield after largeCallsPerYield calls.
+const largeCallsPerYield = 4
+
 // CallLimiter admits calls on the readers of all connections. See journal/overload.md.
 type CallLimiter struct {
 	controller          *admission.Controller
@@ -30,6 +33,10 @@ type CallLimiter struct {
 	work             atomic.Int64
 	yieldMutex       sync.Mutex // Guards wasReaderDelayed.
 	wasReaderDelayed bool
+	// hadSmallBacklog is set if small writes have accumulated in a socket since the last yield. favorsSmallWrites is set
+	// until the next yield if the readers were also delayed. See journal/large-values.md.
+	hadSmallBacklog, favorsSmallWrites atomic.Bool
+	largeCallCount                     atomic.Int64
 }
 
 // NewCallLimiter takes that method of the grpcserver.Server.
@@ -45,7 +52,7 @@ func NewCallLimiter(config Config, estimateUnreadCalls func() int) *CallLimiter 
 
 // AdmitHeaders reports whether a new call is admitted.
 func (l *CallLimiter) AdmitHeaders(isWrite bool, client *admission.Client) bool {
-	l.yieldIfDue()
+	l.scheduleReader(isWrite, client)
 	if !l.controller.AdmitHeaders(isWrite && !l.controller.IsExemptFromEarlyRefusal(client)) {
 		l.work.Add(1)
 		return false
@@ -54,7 +61,23 @@ func (l *CallLimiter) AdmitHeaders(isWrite bool, client *admission.Client) bool 
 	return true
 }
 
-// yieldIfDue suspends the readers of all connections until the runnable goroutines have had a turn. A reader with a
+// scheduleReader gives the processors to the readers of small writes first, while large writes have most of the bytes.
+// The runtime's equal time slices would delay both alike.
+func (l *CallLimiter) scheduleReader(isWrite bool, client *admission.Client) {
+	hasBacklog := client != nil && client.HasInputBacklog.Load()
+	if isWrite && client.IsLastWriteSmall() && l.controller.IsMostlyLarge() {
+		if hasBacklog && !l.hadSmallBacklog.Load() {
+			l.hadSmallBacklog.Store(true)
+		}
+		return
+	}
+	l.yieldIfDue()
+	if hasBacklog && l.favorsSmallWrites.Load() && l.largeCallCount.Add(1)%largeCallsPerYield == 0 {
+		runtime.Gosched()
+	}
+}
+
+// yieldIfDue suspends the readers that call it until the runnable goroutines have had a turn. A reader with a
 // backlog never blocks, so it uses whole time slices, and apply would wait behind them all.
 func (l *CallLimiter) yieldIfDue() {
 	if l.work.Load() < workPerYield {
@@ -70,6 +93,9 @@ func (l *CallLimiter) yieldIfDue() {
 		l.work.Store(0)
 	}
 	l.wasReaderDelayed = l.wasReaderDelayed || time.Since(startTime) >= minReaderDelay
+	if isDue {
+		l.favorsSmallWrites.Store(l.hadSmallBacklog.Swap(false) && l.wasReaderDelayed)
+	}
 	if isDue && l.wasReaderDelayed {
 		l.wasReaderDelayed = false
 		l.controller.SetUnreadCount(l.estimateUnreadCalls())
