@@ -17,6 +17,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
 const (
@@ -127,11 +128,11 @@ func (r *Replica) waitForCheckpoint(ctx context.Context) error {
 }
 
 // ReplayLog applies the log of the backup with manifest to store, and returns the number of voters after
-// it. The store must be at the checkpoint with encodedMetadata. readLog is nil if the backup has no log.
+// it. The store must be at the checkpoint that engine was opened at. readLog is nil if the backup has no log.
 func ReplayLog(
-	store *mvcc.Store, encodedMetadata []byte, readLog backup.LogReader, manifest backup.Manifest,
+	store *mvcc.Store, engine storage.Engine, readLog backup.LogReader, manifest backup.Manifest,
 ) (voterCount int, err error) {
-	metadata, err := decodeMetadata(encodedMetadata)
+	metadata, err := decodeMetadata(engine.GetMetadata())
 	if err != nil {
 		return 0, err
 	}
@@ -143,7 +144,7 @@ func ReplayLog(
 	if readLog == nil {
 		return decoder.CountVoters(), nil
 	}
-	stateMachine := &machine{store: store}
+	stateMachine := &machine{store: store, engine: engine}
 	err = readLog(func(chunk []byte) error { return decoder.DecodeChunk(chunk, stateMachine.Apply) })
 	if err == nil && decoder.GetIndex() != manifest.LastIndex {
 		err = fmt.Errorf("%w: its log ends at index %d, expected %d", backup.ErrDamaged, decoder.GetIndex(), manifest.LastIndex)

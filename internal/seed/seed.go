@@ -126,7 +126,7 @@ func readBackupInto(
 		if description.LogEntryCount > 0 {
 			readLog = backup.NewLogReader(ctx, source, description.Checksum)
 		}
-		voterCount, err := replica.ReplayLog(store, engine.GetMetadata(), readLog, description.Manifest)
+		voterCount, err := replica.ReplayLog(store, engine, readLog, description.Manifest)
 		if err != nil {
 			return nil, err
 		}
