@@ -23,8 +23,11 @@ const (
 	maxPrivateBytes = 64
 	// firstValueSearchBytes covers the header of a response, its first key and the start of that key's value.
 	firstValueSearchBytes = 512
-	sharedBodyCount       = 1024
-	gzipHeader            = "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"
+	// The output is cut into parts of maxPartBytes. A copy cannot be preempted, so growing one buffer to the size of a
+	// large page would hold up a garbage collection, and with it every goroutine.
+	maxPartBytes    = 256 << 10
+	sharedBodyCount = 1024
+	gzipHeader      = "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"
 )
 
 // IsCompressing reports whether the client accepts gzip and its link is congested.
@@ -60,8 +63,9 @@ type gzipCompressor struct {
 type sharedBody struct {
 	hash uint64
 	once sync.Once
-	// deflated is nil if the body is incompressible.
-	deflated mem.SliceBuffer
+	// lastPart is nil if the body is incompressible. A pointer to it keeps the body shared.
+	earlierParts mem.BufferSlice
+	lastPart     mem.SliceBuffer
 }
 
 type deflater struct {
@@ -96,15 +100,16 @@ func (c *gzipCompressor) compressMessage(message mem.BufferSlice) mem.BufferSlic
 		checksum = crc32.Update(checksum, crc32.IEEETable, buffer.ReadOnlyData())
 	}
 	shared := c.acquireBody(hash.Sum64())
-	shared.once.Do(func() { shared.deflated = deflateBody(body) })
-	if shared.deflated == nil {
+	shared.once.Do(func() { shared.earlierParts, shared.lastPart = deflateBody(body) })
+	if shared.lastPart == nil {
 		return nil
 	}
 	const storedBlockType = 0
 	header := binary.LittleEndian.AppendUint16(append([]byte(gzipHeader), storedBlockType), uint16(len(private)))
 	header = append(binary.LittleEndian.AppendUint16(header, ^uint16(len(private))), private...)
 	trailer := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, checksum), uint32(message.Len()))
-	return mem.BufferSlice{mem.SliceBuffer(header), &shared.deflated, mem.SliceBuffer(trailer)}
+	compressed := append(make(mem.BufferSlice, 0, len(shared.earlierParts)+3), mem.SliceBuffer(header))
+	return append(append(compressed, shared.earlierParts...), &shared.lastPart, mem.SliceBuffer(trailer))
 }
 
 func (c *gzipCompressor) acquireBody(hash uint64) *sharedBody {
@@ -119,8 +124,9 @@ func (c *gzipCompressor) acquireBody(hash uint64) *sharedBody {
 	return body
 }
 
-// deflateBody cannot fail: its level is valid, and it writes to memory.
-func deflateBody(body mem.BufferSlice) []byte {
+// deflateBody stops as soon as the output so far saves too little. It cannot fail: its level is valid, and it writes to
+// memory.
+func deflateBody(body mem.BufferSlice) (earlierParts mem.BufferSlice, lastPart []byte) {
 	d := deflaters.TakeItem()
 	defer deflaters.AddItem(d)
 	if d.writer == nil {
@@ -128,12 +134,24 @@ func deflateBody(body mem.BufferSlice) []byte {
 	}
 	d.output.Reset()
 	d.writer.Reset(&d.output)
+	inputBytes, outputBytes := 0, 0
+	takePart := func() []byte {
+		defer d.output.Reset()
+		if outputBytes += d.output.Len(); outputBytes > inputBytes-inputBytes/minSavingDivisor {
+			return nil
+		}
+		return bytes.Clone(d.output.Bytes())
+	}
 	for _, buffer := range body {
 		_, _ = d.writer.Write(buffer.ReadOnlyData())
+		if inputBytes += buffer.Len(); d.output.Len() >= maxPartBytes {
+			part := takePart()
+			if part == nil {
+				return nil, nil
+			}
+			earlierParts = append(earlierParts, mem.SliceBuffer(part))
+		}
 	}
 	_ = d.writer.Close()
-	if d.output.Len() > body.Len()-body.Len()/minSavingDivisor {
-		return nil
-	}
-	return bytes.Clone(d.output.Bytes())
+	return earlierParts, takePart()
 }

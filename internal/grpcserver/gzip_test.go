@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"crypto/rand"
+	"encoding/hex"
 	"io"
 	"testing"
 	"time"
@@ -30,6 +31,26 @@ func TestMessagesWithEqualBodiesShareOneCompression(t *testing.T) {
 	random := make(mem.SliceBuffer, 10_000)
 	_, _ = rand.Read(random)
 	require.Nil(t, compressor.compressMessage(mem.BufferSlice{random}))
+}
+
+func TestLargeMessageIsCompressedInBoundedParts(t *testing.T) {
+	var compressor gzipCompressor
+	var text, random mem.BufferSlice
+	for range 128 {
+		part := make([]byte, 16<<10)
+		_, _ = rand.Read(part)
+		text, random = append(text, mem.SliceBuffer(hex.EncodeToString(part))), append(random, mem.SliceBuffer(part))
+	}
+	compressed := compressor.compressMessage(text)
+	for _, part := range compressed {
+		require.Less(t, part.Len(), 2*maxPartBytes)
+	}
+	reader, err := gzip.NewReader(compressed.Reader())
+	require.NoError(t, err)
+	decompressed, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(text.Materialize(), decompressed))
+	require.Nil(t, compressor.compressMessage(append(random, text...)))
 }
 
 func TestMessageIsNotCompressedIfItsFirstValueIsCiphertext(t *testing.T) {
