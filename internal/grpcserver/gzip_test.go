@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"compress/gzip"
 	"crypto/rand"
-	"encoding/hex"
 	"io"
 	"testing"
 	"time"
@@ -39,7 +38,7 @@ func TestLargeMessageIsCompressedInBoundedParts(t *testing.T) {
 	for range 128 {
 		part := make([]byte, 16<<10)
 		_, _ = rand.Read(part)
-		text, random = append(text, mem.SliceBuffer(hex.EncodeToString(part))), append(random, mem.SliceBuffer(part))
+		text, random = append(text, mem.SliceBuffer(bytes.Repeat(part, 2))), append(random, mem.SliceBuffer(part))
 	}
 	compressed := compressor.compressMessage(text)
 	for _, part := range compressed {
