@@ -69,6 +69,7 @@ type renewal struct {
 	chain     []auth.Credentials
 	caller    auth.Identity
 	startTime time.Time
+	startTerm uint64
 	// attemptCount belongs to the call's handler.
 	attemptCount int
 	// response is that of the first successful attempt.
@@ -94,7 +95,8 @@ func (r *renewal) finishAttempt(response *pb.LeaseKeepAliveResponse, err error) 
 	defer r.mutex.Unlock()
 	if err != nil {
 		r.failureCount, r.firstError = r.failureCount+1, cmp.Or(r.firstError, err)
-	} else if r.response.CompareAndSwap(nil, response) && response.TTL > 0 {
+	} else if r.response.CompareAndSwap(nil, response) && response.TTL > 0 && r.startTerm == r.call.Backend.GetStatus().Term {
+		// An election is no part of a round trip, and commits what a deposed leader had sent before its links failed.
 		r.call.leaderProbe.recordRoundTrip(time.Since(r.startTime))
 	}
 	if r.isCounted {
@@ -191,7 +193,8 @@ func (c *renewalCall) hasCapacity() bool {
 
 func (c *renewalCall) startRenewal(request *pb.LeaseKeepAliveRequest) {
 	started := &renewal{
-		Context: c.ctx, call: c, request: request, startTime: time.Now(), attemptCount: 1, isCounted: true,
+		Context: c.ctx, call: c, request: request, startTime: time.Now(), startTerm: c.Backend.GetStatus().Term,
+		attemptCount: 1, isCounted: true,
 	}
 	c.pending = append(c.pending, started)
 	c.unansweredRenewalCount.Add(1)

@@ -17,9 +17,11 @@ import (
 )
 
 const (
-	// A probe is overdue after timeoutRoundTripCount round trips, but not before minProbeTimeout.
+	// A probe is overdue after timeoutRoundTripCount round trips, but not before minProbeTimeout. A renewal that is redirected
+	// needs another round trip before its lease ends, so the timeout exceeds the first by at most maxProbeMargin.
 	timeoutRoundTripCount = 4
 	minProbeTimeout       = fallbackDelay
+	maxProbeMargin        = 1200 * time.Millisecond
 	maxProbeDuration      = 30 * time.Second
 	minProbeInterval      = 100 * time.Millisecond
 	// probeResultPeriod is how long the result of a probe counts. It covers the next attempt of a redirected client.
@@ -80,7 +82,8 @@ func (p *leaderProbe) isPending() bool {
 func (p *leaderProbe) isOverdue() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.isPending() && time.Since(p.startTime) >= max(timeoutRoundTripCount*p.roundTripDuration, minProbeTimeout)
+	timeout := min(timeoutRoundTripCount*p.roundTripDuration, p.roundTripDuration+maxProbeMargin)
+	return p.isPending() && time.Since(p.startTime) >= max(timeout, minProbeTimeout)
 }
 
 func (p *leaderProbe) hasRecentSuccess() bool {

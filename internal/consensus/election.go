@@ -52,6 +52,9 @@ func (n *Node) recordTransmission(id uint64) {
 func (n *Node) handleLeaderChange() {
 	n.reads.AbandonRound()
 	n.election.SetLeader(n.now, n.leaderID, n.applied.Membership.ListVoterIDs())
+	if n.leaderID == n.id {
+		n.detector.RecordElection(n.now - n.appends.voteTime)
+	}
 	if n.leaderID != raft.None {
 		n.metrics.recordLeader(n.term)
 		n.logger.Info("leader known", "leader", types.ID(n.leaderID).String(), "term", n.term)
@@ -78,6 +81,11 @@ func (n *Node) tickElection() {
 	if n.leaderID != raft.None && n.now >= n.detector.GetSuspicionTime(n.now) {
 		n.logger.Warn("leader is silent", "leader", types.ID(n.leaderID).String(), "isOverloaded", n.detector.IsOverloaded(n.now))
 		n.suspectLeader()
+	}
+	if n.leaderID == raft.None && !n.appends.isIdle() && !n.isLeaderOverdue() {
+		// The responses to a pre-vote wait for the write, also this member's own, so the campaigns of all would end together.
+		n.election.StaggerCampaign(n.now)
+		return
 	}
 	// Until the term and the vote are durable, the last campaign is still in progress, and another would only raise the term.
 	if !n.election.IsCampaignDue(n.now) || !n.isVoteDurable() {

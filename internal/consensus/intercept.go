@@ -47,7 +47,7 @@ func (n *Node) handleRaftMessage(from uint64, raftMessage *raftpb.Message) {
 	case raftpb.MsgSnap:
 		n.handleSnapshotRequest(raftMessage)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		isAdmitted = n.checkVoteRequest(raftMessage)
+		isAdmitted = n.checkVoteRequest(raftMessage) && !n.contestPreVote(raftMessage)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		isAdmitted = n.checkVoteResponse(raftMessage)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
@@ -134,6 +134,24 @@ func (n *Node) checkVoteRequest(request *raftpb.Message) bool {
 	}
 	candidateLast := logentry.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}
 	return !n.lacksCommittedEpoch(candidateLast.Term, request.GetTerm()) && n.recovery.CanVoteFor(candidateLast)
+}
+
+// contestPreVote reports whether it has answered a concurrent pre-candidate with this member's own request. If each granted
+// the other's, both would become candidates and split the votes. Between equal logs, the lower id has precedence. Its
+// request is repeated because the receiver may have ignored the first one for a leader that it has lost since.
+//
+// Invariant: the forged request equals that of the current campaign.
+func (n *Node) contestPreVote(request *raftpb.Message) bool {
+	last := n.appends.durableLast
+	isTie := n.role == raft.StatePreCandidate && request.GetType() == raftpb.MsgPreVote && request.GetTerm() == n.term+1 &&
+		request.GetLogTerm() == last.Term && request.GetIndex() == last.Index
+	if !isTie || !n.election.HasPrecedence(n.now, request.GetFrom()) || !n.canCampaign() {
+		return false
+	}
+	request = proto.CloneOf(request)
+	request.From, request.To = request.To, request.From
+	n.sendRaft(request)
+	return true
 }
 
 // checkVoteResponse reports whether Raft may count a vote or a pre-vote.

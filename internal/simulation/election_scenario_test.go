@@ -194,3 +194,49 @@ func TestScenarioLargeMessageOnSlowLinkKeepsLeader(t *testing.T) {
 		})
 	}
 }
+
+// failLeaderOfSlowCluster returns the successor, which must be elected in the next term although both survivors have equal logs.
+func failLeaderOfSlowCluster(c *cluster, slowDown func()) (successor *member) {
+	// A write that starts a new log file would take several syncs.
+	c.logSegmentBytes, c.retention = 1<<20, time.Hour
+	requireProgress(c, c.members...)
+	members := listMembersLeaderFirst(c)
+	useLowLatency(c)
+	stopClients(c)
+	slowDown()
+	startWrite(c, members[0])
+	c.runFor(10 * time.Millisecond)
+	expectedTerm := getTerm(members[0]) + 1
+	stopMembers(members[0])
+	if term := getTerm(requireLeader(c, members[1:]...)); term != expectedTerm {
+		c.reportViolation("the leader has term %d, expected %d", term, expectedTerm)
+	}
+	return c.findLeader()
+}
+
+// Both survivors still write the leader's last entry when they suspect it, and so cannot answer a pre-vote.
+func TestScenarioSlowSyncsSplitNoVote(t *testing.T) {
+	runFoundingScenario(t, 3, func(c *cluster) {
+		setLatency := func(latency time.Duration) {
+			for _, m := range c.members {
+				m.extraDiskLatency = latency
+			}
+		}
+		failLeaderOfSlowCluster(c, func() { setLatency(600 * time.Millisecond) })
+		setLatency(0)
+	})
+}
+
+// A pre-vote takes longer than the stagger of the campaigns, and the first heartbeat longer than the election timeout.
+func TestScenarioLeaderIsElectedOnceOnSlowLinks(t *testing.T) {
+	runFoundingScenario(t, 3, func(c *cluster) {
+		setDelay := func(delay time.Duration) {
+			for _, m := range c.members {
+				m.link.delay = delay
+			}
+		}
+		leader := failLeaderOfSlowCluster(c, func() { c.schedule(9*time.Millisecond, func() { setDelay(250 * time.Millisecond) }) })
+		requireStableLeader(c, leader, getTerm(leader), 4*time.Second)
+		setDelay(0)
+	})
+}

@@ -38,5 +38,5 @@ processor in a third of 10 s.
 
 ## Two faults
 
-The variant of test/leases with a second fault is now in CI, as the expected failure `TestRenewedLeasesSurviveSecondFaultOnSlowDisks`.
-With all disks or links slow, and a fault of a member within 3 s, 6 of 180 seeds lost a lease of 10 s. The manual now promises one fault.
+The variant of test/leases with a second fault is now in CI.
+With all disks or links slow, and a fault of a member within 3 s, 6 of 180 seeds lost a lease of 10 s. That was [fixed later](slow-failover-expires-leases.md).

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
@@ -21,14 +24,28 @@ func combineFaults(firstName, secondName string) fault {
 	}}
 }
 
-// A run is not deterministic, so the test takes the first of many seeds that shows the defect. The first usually does.
-func TestRenewedLeasesSurviveSecondFaultOnSlowDisks(t *testing.T) {
-	const lossySeed, seedCount = 224, 200
-	injected := combineFaults("all disks are slow", "member is silent")
-	for seed := lossySeed; seed < lossySeed+seedCount; seed++ {
-		if len(simulateFault(t, injected, seed, upstream.Login{})) > 0 {
-			t.Skip("expected failure: with syncs of hundreds of milliseconds, a failover can outlast a lease of 10 s")
-		}
+// A run is not deterministic. Each of these seeds often lost a lease: see journal/bugs/slow-failover-expires-leases.md.
+func TestRenewedLeasesSurviveSecondFault(t *testing.T) {
+	for seed, injected := range map[int]fault{
+		224: combineFaults("all disks are slow", "member is silent"),
+		356: combineFaults("all disks are slow", "member cannot send"),
+		485: combineFaults("all members become distant", "member cannot receive"),
+	} {
+		t.Run(injected.name, func(t *testing.T) { assert.Empty(t, simulateFault(t, injected, seed, upstream.Login{})) })
 	}
-	t.Fatal("the expected failure did not occur: remove the skip, and the known issue")
+}
+
+// This test is expected to fail: see journal/bugs/slow-failover-expires-leases.md.
+func TestRenewedLeasesSurviveFailoverWithSyncsOfSeconds(t *testing.T) {
+	injected := fault{"syncs take seconds, and the leader is silent", func(c *cluster, _ *rand.Rand) []*host {
+		for _, member := range c.members {
+			member.syncDelayNanos.Store(int64(3 * time.Second))
+		}
+		leader := c.findLeader()
+		leader.stallLinks(c.listHostNames(), true, true)
+		return []*host{leader}
+	}}
+	require.NotEmpty(t, simulateFault(t, injected, 0, upstream.Login{}),
+		"the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: an election and the next commit take several syncs, which can outlast a lease of 10 s")
 }

@@ -32,6 +32,8 @@ type Detector struct {
 	// lateMessageExpiry and lateTickExpiries, oldest first, are the times until which that evidence counts.
 	lateMessageExpiry time.Duration
 	lateTickExpiries  [3]time.Duration
+	// voteDuration is the argument of RecordElection.
+	voteDuration time.Duration
 }
 
 // NewDetector returns a Detector that has observed nothing.
@@ -67,6 +69,10 @@ func (d *Detector) RecordContact(contactTime time.Duration, term uint64) {
 	d.contactTime, d.contactTerm = max(d.contactTime, contactTime), term
 }
 
+// RecordElection records that this member became the leader voteDuration after it had requested the votes. The first
+// answers of its followers can take as long, so its first timeout starts only then.
+func (d *Detector) RecordElection(voteDuration time.Duration) { d.voteDuration = voteDuration }
+
 // GetSuspicionTime returns the time at which a follower suspects its leader, unless it hears from it first.
 func (d *Detector) GetSuspicionTime(now time.Duration) time.Duration {
 	if d.IsOverloaded(now) {
@@ -101,6 +107,8 @@ func (d *Detector) CheckQuorum(now time.Duration, term uint64, followers *Follow
 	isBareMajority := len(silences) == majority || silences[majority]-silences[majority-1] > timeout
 	if d.IsOverloaded(now) || isBareMajority {
 		timeout *= extendedQuorumTimeoutCount
+	} else if now-silences[majority-1] == followers.startTime {
+		timeout = min(timeout+d.voteDuration, extendedQuorumTimeoutCount*timeout)
 	}
 	if now-d.contactTime < timeout {
 		return QuorumLate

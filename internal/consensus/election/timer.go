@@ -32,6 +32,8 @@ type Timer struct {
 	leaderID        uint64
 	leaderlessSince time.Duration
 	campaignTime    time.Duration
+	// staggerDelay is this member's offset in the order of the campaigns since the last leader was lost.
+	staggerDelay time.Duration
 	// backoff is the base delay after a campaign or a vote. It doubles until a leader is known.
 	backoff time.Duration
 	// voteDelay is the longest time that a late vote has taken since the last leader was lost.
@@ -79,7 +81,19 @@ func (t *Timer) SetLeader(now time.Duration, leaderID uint64, voterIDs []uint64)
 	if rank < 0 {
 		rank += len(voterIDs)
 	}
-	t.campaignTime = max(t.campaignTime, now+minCampaignDelay+time.Duration(rank)*campaignStagger)
+	t.staggerDelay = time.Duration(rank) * campaignStagger
+	t.StaggerCampaign(now + minCampaignDelay)
+}
+
+// StaggerCampaign keeps the order of the voters' campaigns if none can start before startTime.
+func (t *Timer) StaggerCampaign(startTime time.Duration) {
+	t.campaignTime = max(t.campaignTime, startTime+t.staggerDelay)
+}
+
+// HasPrecedence reports whether this member's pre-vote should win over a concurrent one of rivalID with an equal log.
+// That ends when a leader is overdue, because this member may reach no majority.
+func (t *Timer) HasPrecedence(now time.Duration, rivalID uint64) bool {
+	return t.config.MemberID < rivalID && !t.isReluctant && !t.IsLeaderOverdue(now)
 }
 
 // GetLeaderlessDuration returns the time for which this member has waited for a leader, or zero if it has one.
