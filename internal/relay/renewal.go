@@ -50,6 +50,8 @@ type Renewer struct {
 	// id is this server's value of rpcmeta.RenewalPathKey.
 	id             string
 	roundTripNanos atomic.Int64
+	// term is the Raft term of the last response.
+	term atomic.Uint64
 	// pendingCount counts renewals, and ownBatchCount the batches of this server's own clients.
 	pendingCount, ownBatchCount atomic.Int64
 
@@ -183,6 +185,11 @@ func (r *Renewer) sendBatch(ctx context.Context, batch []*pendingRenewal, metada
 			if len(unanswered) == 0 {
 				return nil
 			}
+			if runningCount > 0 {
+				// Responses keep their order, so the first renewal may be the only one that waits, as for a large command.
+				unanswered = append(unanswered[1:], unanswered[0])
+			}
+			batch = unanswered
 			go func() {
 				select {
 				case results <- r.runAttempt(ctx, unanswered):
@@ -220,7 +227,8 @@ func (r *Renewer) getHedgeDelay(unansweredCount int) time.Duration {
 // runAttempt sends batch to at most one server. It skips the routes that cannot connect.
 func (r *Renewer) runAttempt(ctx context.Context, batch []*pendingRenewal) error {
 	for range upstream.MaxCallAttempts {
-		route, startTime := r.routes.SelectRoute(r.getHedgeDelay(0)/2), time.Now()
+		lateDelay, startTerm := r.getHedgeDelay(0)/2, r.term.Load()
+		route, startTime := r.routes.SelectRoute(lateDelay), time.Now()
 		if route == nil {
 			break
 		}
@@ -230,7 +238,14 @@ func (r *Renewer) runAttempt(ctx context.Context, batch []*pendingRenewal) error
 			err = r.exchangeRenewals(stream, batch)
 		}
 		if err == nil {
-			r.roundTripNanos.Store(int64(time.Since(startTime)))
+			roundTrip := time.Since(startTime)
+			if roundTrip > lateDelay && startTerm != 0 && startTerm != r.term.Load() {
+				// A deposed leader that can no longer send answers after an election too. Its route stays suspect, and until the
+				// next answer, attempts are repeated without a wait for the earlier round trip.
+				r.roundTripNanos.Store(0)
+				return nil
+			}
+			r.roundTripNanos.Store(int64(roundTrip))
 		}
 		if !errors.Is(ctx.Err(), context.Canceled) {
 			r.routes.RecordResult(route, cmp.Or(ctx.Err(), err))
@@ -261,6 +276,7 @@ func (r *Renewer) exchangeRenewals(stream pb.Lease_LeaseKeepAliveClient, batch [
 			clusterID != 0 && response.GetHeader().GetClusterId() != clusterID:
 			return errUnexpectedRenewal
 		}
+		r.term.Store(response.GetHeader().GetRaftTerm())
 		remaining[0].finishRenewal(response, nil)
 	}
 }

@@ -21,7 +21,8 @@ In the reproduction the deletion took 10.2 s, and 0 of 6 locks expired. During t
 
 **Cost.** During a stall, a renewal takes 200 ms more, and the waiting entries are decoded twice. The revision in its header is the last that this member has published.
 
-**Open.** An unproven renewal waits for apply, and so do the later ones of its stream or of its proxy's batch. That is a renewal
+**Open.** An unproven renewal waits for apply, and so do the later ones of its stream. A proxy repeats its batch with the first unanswered renewal last
+(`TestBlockedRenewalsDoNotBlockTheirBatch`), so other clients wait only for that repetition. An unproven renewal is one
 
 - of a user other than root behind `auth enable`, or behind a restore that might attach a key which denies it. A restore attaches only keys that the lease once had, so each lease keeps the bounds of those. That proves nothing if they span several of the user's ranges, or for one window after a start of the member if the lease is older. `TestRestartedMemberAnswersUserDuringRestore` is expected to fail. Listing the leases in the restore's command would make a restore fail when a leased key changes before its apply;
 - that is probably denied for a key of its lease, or that arrives after the lease's deadline;

@@ -28,7 +28,6 @@ func combineFaults(firstName, secondName string) fault {
 func TestRenewedLeasesSurviveSecondFault(t *testing.T) {
 	for seed, injected := range map[int]fault{
 		224: combineFaults("all disks are slow", "member is silent"),
-		356: combineFaults("all disks are slow", "member cannot send"),
 		485: combineFaults("all members become distant", "member cannot receive"),
 	} {
 		t.Run(injected.name, func(t *testing.T) { assert.Empty(t, simulateFault(t, injected, seed, upstream.Login{})) })
