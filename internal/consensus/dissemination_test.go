@@ -66,6 +66,7 @@ func startTestGroup(t *testing.T, omitsOwn, omitsShared bool) *testGroup {
 		m.node.SetOmitsRecords(omitsOwn, omitsShared)
 		g.members = append(g.members, m)
 	}
+	g.runFor(400 * time.Millisecond) // A candidate that learns of an incarnation abandons its campaign.
 	g.members[0].receiveResponse(t, raftpb.MsgTimeoutNow, 2, 0)
 	g.runFor(200 * time.Millisecond)
 	require.NotNil(t, g.members[0].node.leadership)
