@@ -72,6 +72,8 @@ const (
 
 // The features of version 6.
 const (
+	// SideFiles lets a member acknowledge entries that only a side file of its log has synced. An earlier release would not read it.
+	SideFiles = Feature(V6)
 	// RestorePermissions checks the permissions for each step of a restore: a value that is a delta, and a lease.
 	RestorePermissions = Feature(V6)
 	// PutOnlyBlocks lets an archiver mark the blocks of a table that have no deletion.

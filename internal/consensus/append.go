@@ -32,6 +32,7 @@ type appendQueue struct {
 	// lastAcknowledged is the last position acknowledged to a leader, at lastAcknowledgedTime.
 	lastAcknowledged     logentry.Position
 	lastAcknowledgedTime time.Duration
+	side                 sideQueue
 }
 
 // appendWork is what one stepAppend call does, with a single sync.
@@ -48,6 +49,8 @@ type appendWork struct {
 	incarnations []byte
 	// pings are answered after a durable write.
 	pings []absence.Ping
+	// sideWrites hold copies of a prefix of writes.
+	sideWrites []*sideWrite
 }
 
 type logWrite struct {
@@ -68,6 +71,7 @@ func (n *Node) queueAppend(entries []*raftpb.Entry, responses []*raftpb.Message,
 	if mustSync {
 		queue.pending.writes = append(queue.pending.writes, logWrite{n.getHardState(), entries})
 		n.appendSignal.notify()
+		n.queueSideWrite()
 	}
 	switch {
 	case len(queue.pending.writes) > 0:
@@ -89,6 +93,7 @@ func (n *Node) stepAppend() bool {
 	}
 	n.appends.pending, n.appends.writing, n.appends.inProgress = appendWork{}, work.writes, work.responses
 	n.appends.isBusy, n.appends.busySince = true, n.config.Clock.ReadMonotonic()
+	n.appends.startSidePeriod(&work)
 	n.mutex.Unlock()
 
 	if err := n.writeLog(&work); err != nil {
@@ -122,7 +127,8 @@ func (n *Node) writeLog(work *appendWork) error {
 		}
 	}
 	if len(work.writes) > 0 {
-		if err := log.Sync(); err != nil {
+		onWritten := func() { n.releaseSideWrites(work.sideWrites) }
+		if err := log.SyncWithCallback(onWritten); err != nil {
 			return err
 		}
 	} else if len(work.pings) > 0 {
@@ -154,6 +160,8 @@ func (n *Node) finishAppend(work appendWork) {
 	if len(work.writes) > 0 {
 		n.metrics.syncSeconds.Observe((n.now - queue.busySince).Seconds())
 	}
+	sideIndex := queue.side.durableLast.Index
+	n.finishSidePeriod()
 	for _, write := range work.writes {
 		term, vote := write.hardState.GetTerm(), write.hardState.GetVote()
 		if vote != raft.None && (vote != queue.durableVote || term != queue.durableTerm) && n.leaderID == raft.None {
@@ -168,6 +176,8 @@ func (n *Node) finishAppend(work appendWork) {
 		queue.durableTerm, queue.durableVote, queue.durableCommit = term, vote, write.hardState.GetCommit()
 		if len(write.entries) > 0 {
 			queue.durableLast = logentry.GetPosition(write.entries[len(write.entries)-1])
+		}
+		if len(write.entries) > 0 && queue.durableLast.Index > sideIndex {
 			n.metrics.stages.recordSinceArrival(n.metrics.stages.log, n.now, queue.durableLast.Index)
 		}
 	}

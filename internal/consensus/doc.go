@@ -10,8 +10,8 @@
 //
 // # Structure
 //
-// The protocol's decisions are made by the subpackages membership, rejoin, election, absence, clocksync, outlier, proposal
-// and readindex. Each owns its state, has no lock, clock or network, and never calls Raft. Node connects them with
+// The protocol's decisions are made by the subpackages membership, rejoin, election, absence, clocksync, outlier, overlap,
+// proposal and readindex. Each owns its state, has no lock, clock or network, and never calls Raft. Node connects them with
 // Raft, the log, the network and the state machine. intercept.go lists every deviation from plain Raft.
 //
 // # Concurrency

@@ -415,12 +415,15 @@ func (n *Node) deliverResponses(responses []*raftpb.Message) {
 	}
 }
 
+func isAcknowledgement(m *raftpb.Message) bool {
+	return m.GetType() == raftpb.MsgAppResp && !m.GetReject()
+}
+
 // isRedundantAcknowledgement reports whether response tells the leader nothing that a later or a just-sent
 // acknowledgement does not. Raft acknowledges every message, including those that only advance the commit index.
 //
 // Invariant: the highest acknowledgement is always sent, and is repeated if the leader asks again a tick later.
 func (n *Node) isRedundantAcknowledgement(response *raftpb.Message, later []*raftpb.Message) bool {
-	isAcknowledgement := func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgAppResp && !m.GetReject() }
 	if !isAcknowledgement(response) || response.GetIndex() == 0 {
 		return false
 	}

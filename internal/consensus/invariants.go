@@ -72,7 +72,7 @@ func (n *Node) isPromiseDurable(sent *raftpb.Message) bool {
 	case raftpb.MsgVoteResp:
 		return queue.durableTerm > term || queue.durableTerm == term && queue.durableVote == sent.GetTo()
 	case raftpb.MsgAppResp:
-		return queue.durableTerm > term || queue.durableTerm == term && queue.durableLast.Index >= sent.GetIndex()
+		return queue.durableTerm > term || queue.durableTerm == term && queue.getRecoverableLast().Index >= sent.GetIndex()
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgTimeoutNow, raftpb.MsgReadIndexResp:
 		// No later process may lead this term. The entries need not be durable: the leader counts itself only once they are.
 		return queue.durableTerm >= term

@@ -17,6 +17,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/consensus/election"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 	"github.com/voskar-cloud/revstore/internal/consensus/outlier"
+	"github.com/voskar-cloud/revstore/internal/consensus/overlap"
 	"github.com/voskar-cloud/revstore/internal/consensus/proposal"
 	"github.com/voskar-cloud/revstore/internal/consensus/readindex"
 	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
@@ -40,12 +41,14 @@ type Node struct {
 	logEnd               logEnd
 	// These are set by SetOmitsRecords.
 	omitsRecords, sharesRecords atomic.Bool
+	// overlapsSyncs is set by SetOverlapsSyncs.
+	overlapsSyncs atomic.Bool
 	// forgottenMembers is the result of Config.ListForgottenMembers at an unverified start.
 	forgottenMembers []string
 	// proposerID identifies this process in records and read requests.
 	proposerID uint64
 
-	appendSignal, applySignal, prepareSignal, maintenanceSignal, fetchSignal, logReadSignal, lookaheadSignal, tickSignal signal
+	appendSignal, sideSignal, applySignal, prepareSignal, maintenanceSignal, fetchSignal, logReadSignal, lookaheadSignal, tickSignal signal
 	// stopped is closed when failure is set.
 	stopped chan struct{}
 	// maintenanceMutex keeps a snapshot install apart from the state machine's background work.
@@ -85,6 +88,7 @@ type Node struct {
 	contacts  *absence.Contacts
 	clocks    *clocksync.Tracker
 	outliers  *outlier.Judge
+	overlap   *overlap.Controller
 
 	incarnations  incarnationState
 	dissemination disseminationState
@@ -127,6 +131,7 @@ func New(config Config) (*Node, error) {
 		metrics:           newMetrics(config.Registerer),
 		proposerID:        config.Random.Uint64() | 1,
 		appendSignal:      make(signal, 1),
+		sideSignal:        make(signal, 1),
 		applySignal:       make(signal, 1),
 		prepareSignal:     make(signal, 1),
 		maintenanceSignal: make(signal, 1),
@@ -157,6 +162,7 @@ func New(config Config) (*Node, error) {
 	n.proposals, n.reads = proposal.NewQueue(timing, n.proposerID, config.Memory, config.Admission), readindex.NewQueue(timing, n.proposerID)
 	n.election, n.detector = election.NewTimer(timing, n.now), election.NewDetector(timing)
 	n.quorums, n.recovery = membership.NewTracker(n.id), rejoin.New(timing, n.now, isTrusted)
+	n.overlap = overlap.NewController(n.proposerID)
 	n.contacts = absence.NewContacts(timing, n.now)
 	n.clocks = clocksync.NewTracker(clocksync.Config{
 		HeartbeatInterval: config.HeartbeatInterval, ElectionTimeout: config.ElectionTimeout,

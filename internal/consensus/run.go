@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/consensus/overlap"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
@@ -38,6 +39,9 @@ func (n *Node) ListWorkers(ctx context.Context) []Worker {
 	}
 	for range prepareWorkerCount {
 		workers = append(workers, Worker{"prepare", n.prepareSignal, 0, n.stepPrepare, nil})
+	}
+	for range overlap.MaxSideWriteCount {
+		workers = append(workers, Worker{"side write", n.sideSignal, 0, n.stepSideWrite, nil})
 	}
 	return workers
 }

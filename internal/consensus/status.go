@@ -37,11 +37,11 @@ func (n *Node) GetAppliedIndex() uint64 {
 	return n.applied.Index
 }
 
-// GetDurablePosition returns the end of the synced log.
+// GetDurablePosition returns the last entry that the log or a side file has synced.
 func (n *Node) GetDurablePosition() logentry.Position {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.appends.durableLast
+	return n.appends.getRecoverableLast()
 }
 
 func (n *Node) publishStatus() {

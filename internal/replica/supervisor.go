@@ -103,6 +103,7 @@ func (r *Replica) Tick() {
 	r.log.AllowStopRecord(r.GetStore().GetClusterVersion().Has(clusterversion.StopRecord))
 	version := r.GetStore().GetClusterVersion()
 	r.node.SetOmitsRecords(version.Has(clusterversion.PartialAppends), version.Has(clusterversion.SharedRecords))
+	r.node.SetOverlapsSyncs(version.Has(clusterversion.SideFiles))
 	r.updateProblems(view)
 	r.erasePurgedData()
 	r.updateClusterVersion(view)

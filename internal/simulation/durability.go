@@ -29,8 +29,10 @@ func (c *cluster) checkDurability(p *process) {
 	}
 }
 
-func (p *process) observeDurablePosition() {
-	if position := p.replica.GetConsensus().GetDurablePosition(); p.member.maxDurablePosition.IsBefore(position) {
+func (p *process) observeDurablePosition() (hasAdvanced bool) {
+	position := p.replica.GetConsensus().GetDurablePosition()
+	if hasAdvanced = p.member.maxDurablePosition.IsBefore(position); hasAdvanced {
 		p.member.maxDurablePosition = position
 	}
+	return hasAdvanced
 }

@@ -85,6 +85,8 @@ type member struct {
 	mayUseSnapshots bool
 	// maxDurablePosition is the most recent end that the member's synced log has ever had.
 	maxDurablePosition logentry.Position
+	// sideAcknowledgementCount counts the advances of maxDurablePosition by a side write.
+	sideAcknowledgementCount int
 	// isLost reports that the member never returns, according to its operator.
 	isLost bool
 	// recordedVoterIDs are the voters that the member knew when it last updated its member file.

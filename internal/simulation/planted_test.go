@@ -49,7 +49,7 @@ var countEmptyDisksAsLosses = []edit{
 // randomlyCaughtBugs must be caught by the random faults.
 var randomlyCaughtBugs = []plantedBug{
 	{"acknowledging before fsync", []edit{
-		{"consensus/append.go", "if err := log.Sync(); err != nil {", "if err := error(nil); err != nil {"},
+		{"consensus/append.go", "if err := log.SyncWithCallback(onWritten); err != nil {", "_ = onWritten; if err := error(nil); err != nil {"},
 		{"consensus/append.go", "log := n.config.Log\n", "log := n.config.Log\nif err := log.Sync(); err != nil { return err }\n"},
 	}, "revision [0-9]+ changed"},
 	{"requesting votes before fsync", []edit{
@@ -342,6 +342,16 @@ var scriptedBugs = []plantedBug{
 	{"FailoverAfterLateMessages", []edit{
 		{"consensus/election/detector.go", "d.isStarved(now) && ", ""},
 	}, "a write stalled"},
+	{"SideWritesSurvivePowerLoss", []edit{
+		{"consensus/side.go", "write.isDurable = isDurable", "for _, earlier := range side.released { earlier.isDurable = isDurable }"},
+	}, "lost acknowledged entries"},
+	{"SideWritesSurvivePowerLoss", []edit{{"wal/side.go", "side.lastIndex <= syncedIndex", "true"}}, "lost acknowledged entries"},
+	{"KillNeedsNoSideFile", []edit{
+		{"consensus/append.go", "n.checkCaughtUp()", "n.checkCaughtUp(); queue.side.released = queue.pending.sideWrites; n.acknowledgeSideWrites()"},
+	}, "lost acknowledged entries"},
+	{"SideWritesSurviveFailedSync", []edit{
+		{"wal/side.go", "case err != nil:", "case err != nil && false:"},
+	}, "lost acknowledged entries"},
 	{"SlowLeaderIsReplaced", []edit{{"consensus/outlier.go", "n.takeOverLeadership()", ""}}, "still leads"},
 	{"SheddingLeavesServingMajority", []edit{
 		{"consensus/outlier/judge.go", " && canShed", ""},

@@ -21,7 +21,7 @@ var lockConflicts = map[string][]string{
 }
 
 // suspendableWorkers take simulated time. The other workers run each step in an instant.
-var suspendableWorkers = []string{"append", "apply", "fetch", "log read", "maintenance", "identity"}
+var suspendableWorkers = []string{"append", "side write", "apply", "fetch", "log read", "maintenance", "identity"}
 
 // process is one run of a member's agent and replica. It is their clock and network.
 type process struct {
@@ -143,8 +143,8 @@ func (p *process) startWorkers() {
 	p.cancelCheck = cancel
 	identity := consensus.Worker{Name: "identity", Period: bootstrap.CheckInterval, Step: func() bool { p.checkIdentity(ctx); return false }}
 	for _, definition := range append(p.replica.GetConsensus().ListWorkers(context.Background()), supervisor, identity) {
-		// Only a leader has reads of the log, and it wakes that worker.
-		w := &worker{Worker: definition, process: p, isDue: definition.Name != "log read"}
+		// Only a leader has reads of the log, and only a slow disk side writes. Each wakes its worker.
+		w := &worker{Worker: definition, process: p, isDue: definition.Name != "log read" && definition.Name != "side write"}
 		p.workers = append(p.workers, w)
 		if slices.Contains(suspendableWorkers, w.Name) {
 			w.resume, w.stop = iter.Pull(w.runCoroutine)
@@ -240,6 +240,10 @@ func (w *worker) continueStep() {
 	c.runningWorker = w
 	delay, _ := w.resume()
 	c.runningWorker = nil
+	if m := w.process.member; w.Name == "side write" && m.process == w.process && w.process.observeDurablePosition() {
+		m.sideAcknowledgementCount++
+		c.counts["acknowledgement by a side write"]++
+	}
 	if w.isActive = delay != stepFinished; w.isActive {
 		w.process.schedule(delay, w.continueStep)
 	}

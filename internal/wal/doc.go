@@ -5,6 +5,6 @@
 // Log.IsVerified. The format is described in docs/formats/wal.md.
 //
 // One goroutine at a time calls the writing methods: Append, Sync, Reset, Rotate, TruncatePrefix, SetComplete and
-// Close. Maintain runs on any other goroutine. The remaining methods are safe for concurrent use and never wait for a
+// Close. Maintain and SideFile.Write run on any other goroutine. The remaining methods are safe for concurrent use and never wait for a
 // write to the disk. After a failed write or sync of the log, every writing method returns that error.
 package wal

@@ -47,7 +47,7 @@ func (l *Log) getPath(sequence uint64) string {
 	return filepath.Join(l.directory, formatFileName(sequence))
 }
 
-// listFiles returns every open file. The caller holds l.mutex.
+// listFiles returns every open file that has a sequence. The caller holds l.mutex.
 func (l *Log) listFiles() []*logFile {
 	files := slices.Concat(l.obsoleteFiles, l.files)
 	if l.spareFile != nil {
@@ -60,7 +60,7 @@ func (l *Log) listFiles() []*logFile {
 func (l *Log) GetDiskBytes() (diskBytes int64) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	for _, file := range l.listFiles() {
+	for _, file := range append(l.listFiles(), l.listSideFiles()...) {
 		diskBytes += file.sizeBytes
 	}
 	return diskBytes
@@ -71,7 +71,8 @@ func (l *Log) GetDiskBytes() (diskBytes int64) {
 func (l *Log) HasFilesToErase() bool {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	return slices.ContainsFunc(l.listFiles(), func(file *logFile) bool { return file.sequence < l.state.oldestSequence && !file.isRecyclable })
+	return len(l.obsoleteSideFiles) > 0 ||
+		slices.ContainsFunc(l.listFiles(), func(file *logFile) bool { return file.sequence < l.state.oldestSequence && !file.isRecyclable })
 }
 
 // Maintain removes obsolete files and prepares the successor of the active file. It is cheap if there is nothing to
@@ -82,7 +83,7 @@ func (l *Log) Maintain() error {
 	if l.isClosed {
 		return errClosed
 	}
-	return errors.Join(l.removeObsoleteFiles(), l.prepareSpareFile())
+	return errors.Join(l.removeObsoleteFiles(), l.prepareSpareFile(), l.maintainSideFiles())
 }
 
 // removeObsoleteFiles removes those that will not be recycled. The caller holds l.maintenanceMutex.
@@ -241,7 +242,13 @@ func (l *Log) Rotate() error {
 		return err
 	}
 	l.mutex.Lock()
-	l.spareFile = successor
+	l.spareFile, l.state.hasSideFiles, l.areSideFilesUsable = successor, false, false
 	l.mutex.Unlock()
-	return l.writeGroup(successor)
+	if err := l.writeGroup(successor, nil); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sideFiles, l.obsoleteSideFiles = nil, append(l.obsoleteSideFiles, l.sideFiles...)
+	return nil
 }

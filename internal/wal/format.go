@@ -26,8 +26,9 @@ const (
 	flagOriginal          = 1 << 3
 	// These bits of the flags hold logState.priorVoterCount.
 	priorVoterCountShift, priorVoterCountMask = 4, 0xf
-	// The flags from this bit on hold groupHeader.fileBytes.
-	fileBytesShift = 8
+	// The flags from this bit on, below flagHasSideFiles, hold groupHeader.fileBytes.
+	fileBytesShift   = 8
+	flagHasSideFiles = 1 << 63
 )
 
 var (
@@ -47,6 +48,7 @@ type logState struct {
 	mayLackSyncedData   bool
 	priorVoterCount     int
 	isOriginal          bool // the log is not complete, but Open has found OriginOriginal ever since it was
+	hasSideFiles        bool // the side files exist, and can hold later entries
 }
 
 // groupHeader starts the bytes of one Sync.
@@ -58,6 +60,10 @@ type groupHeader struct {
 	payloadChecksum uint32
 	// fileBytes is the size of the file before this group was written, or zero in a group of an earlier release.
 	fileBytes int64
+}
+
+func newGroupHeader(state logState, payload []byte) groupHeader {
+	return groupHeader{logState: state, payloadBytes: uint64(len(payload)), payloadChecksum: computeChecksum(payload)}
 }
 
 func (h *groupHeader) listWords() [9]*uint64 {
@@ -103,6 +109,9 @@ func (h *groupHeader) encode(group []byte, sequence uint64, offset int64) {
 	if h.isSealed {
 		flags |= flagSealed
 	}
+	if h.hasSideFiles {
+		flags |= flagHasSideFiles
+	}
 	if h.isComplete {
 		flags |= flagComplete
 	}
@@ -133,13 +142,30 @@ func decodeGroupHeader(content []byte, sequence uint64, offset int64) (*groupHea
 	}
 	flags := byteOrder.Uint64(data[tagBytes+4:])
 	header := &groupHeader{isSealed: flags&flagSealed != 0, payloadChecksum: byteOrder.Uint32(data[groupHeaderBytes-8:])}
-	header.isComplete, header.fileBytes = flags&flagComplete != 0, int64(flags>>fileBytesShift)
+	header.isComplete, header.fileBytes = flags&flagComplete != 0, int64(flags&^flagHasSideFiles>>fileBytesShift)
+	header.hasSideFiles = flags&flagHasSideFiles != 0
 	header.mayLackSyncedData, header.isOriginal = flags&flagMayLackSyncedData != 0, flags&flagOriginal != 0
 	header.priorVoterCount = int(flags >> priorVoterCountShift & priorVoterCountMask)
 	for i, word := range header.listWords() {
 		*word = byteOrder.Uint64(data[tagBytes+12+8*i:])
 	}
 	return header, nil
+}
+
+// decodePayload returns the entries of the group whose header is followed by data, which they alias, and whether the
+// checksum of the payload matches.
+func (h *groupHeader) decodePayload(data []byte) (entries []*raftpb.Entry, isIntact bool, err error) {
+	if h.payloadBytes > uint64(len(data)) || h.payloadChecksum != computeChecksum(data[:h.payloadBytes]) {
+		return nil, false, nil
+	}
+	for payload := data[:h.payloadBytes]; len(payload) > 0; {
+		entry := decodeEntry(payload)
+		if entry == nil {
+			return nil, false, fmt.Errorf("entry %d of a group is malformed: %w", len(entries), ErrCorrupt)
+		}
+		entries, payload = append(entries, entry), payload[getRecordBytes(entry):]
+	}
+	return entries, true, nil
 }
 
 func getRecordBytes(entry *raftpb.Entry) int64 { return entryHeaderBytes + int64(len(entry.GetData())) }

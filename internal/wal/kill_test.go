@@ -2,6 +2,7 @@ package wal_test
 
 import (
 	"bytes"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -31,6 +32,14 @@ type pagedFile struct {
 func (f pagedFS) Open(path string) (vfs.File, error) {
 	file, err := f.FS.Open(path)
 	return pagedFile{file, f.clock}, err
+}
+
+func (f pagedFS) Create(path string) (vfs.File, error) {
+	file, err := f.FS.Create(path)
+	if strings.Contains(path, "/side-") {
+		file = pagedFile{file, f.clock}
+	}
+	return file, err
 }
 
 func (f pagedFile) WriteAt(data []byte, offset int64) (byteCount int, err error) {

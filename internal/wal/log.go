@@ -100,6 +100,8 @@ type Log struct {
 	isStopRecordAllowed atomic.Bool
 	// requestedIndex is the last argument of AllowTruncation.
 	requestedIndex atomic.Uint64
+	// needsSideFiles is set by the first call of AcquireSideFile.
+	needsSideFiles atomic.Bool
 	// isSyncWaiting is set while Sync waits for the next file, whose preallocation then omits its intermediate syncs.
 	isSyncWaiting atomic.Bool
 
@@ -118,7 +120,10 @@ type Log struct {
 	files             []*logFile // consecutive sequences, ending with activeFile
 	spareFile         *logFile   // the durable successor of activeFile, or nil
 	obsoleteFiles     []*logFile // no durable state refers to them
-	isClosed          bool
+	// sideFiles are durable. They are usable once a synced group has hasSideFiles. No group refers to obsoleteSideFiles.
+	sideFiles, obsoleteSideFiles []*SideFile
+	areSideFilesUsable           bool
+	isClosed                     bool
 }
 
 // IsVerified reports whether, at Open, the log was marked complete and its files were provably those last written:
@@ -239,7 +244,11 @@ func (l *Log) truncateSuffix(index uint64) {
 }
 
 // Sync makes everything appended durable, with one sync.
-func (l *Log) Sync() error {
+func (l *Log) Sync() error { return l.SyncWithCallback(nil) }
+
+// SyncWithCallback is Sync. If that writes a group and onWritten is not nil, it calls onWritten before it waits for the
+// disk. From then on, everything appended survives the end of the process.
+func (l *Log) SyncWithCallback(onWritten func()) error {
 	if l.failure != nil || !l.isDirty {
 		return l.failure
 	}
@@ -256,23 +265,26 @@ func (l *Log) Sync() error {
 		successor = l.spareFile
 	}
 	l.mutex.RUnlock()
-	return l.writeGroup(successor)
+	return l.writeGroup(successor, onWritten)
 }
 
 // writeGroup writes and syncs the buffer. If successor is not nil, the group seals the active file.
-func (l *Log) writeGroup(successor *logFile) error {
-	file, payload := l.activeFile, l.buffer[groupHeaderBytes:]
-	endOffset := l.writeOffset + int64(len(l.buffer))
-	// RaisePriorVoterCount can be concurrent.
+func (l *Log) writeGroup(successor *logFile, onWritten func()) error {
+	file, endOffset := l.activeFile, l.writeOffset+int64(len(l.buffer))
+	// RaisePriorVoterCount and Maintain can be concurrent.
 	l.mutex.RLock()
 	state := l.state
 	l.mutex.RUnlock()
-	header := groupHeader{
-		logState: state, isSealed: successor != nil, fileBytes: file.sizeBytes,
-		payloadBytes: uint64(len(payload)), payloadChecksum: computeChecksum(payload),
-	}
+	header := newGroupHeader(state, l.buffer[groupHeaderBytes:])
+	header.isSealed, header.fileBytes = successor != nil, file.sizeBytes
 	group := appendTag(l.buffer, endMagic, file.sequence, endOffset)
-	err := l.writeEncodedGroup(&header, group)
+	err := file.writeGroup(&header, group, l.writeOffset, l.options.Clock, l.isVerifiable())
+	if err == nil {
+		if onWritten != nil {
+			onWritten()
+		}
+		err = file.Sync()
+	}
 	if err == nil {
 		err = l.recordSyncedEnd(file.sequence, endOffset)
 	}
@@ -287,7 +299,7 @@ func (l *Log) writeGroup(successor *logFile) error {
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	file.sizeBytes = max(file.sizeBytes, endOffset+tagBytes)
+	file.sizeBytes, l.areSideFilesUsable = max(file.sizeBytes, endOffset+tagBytes), state.hasSideFiles
 	if successor != nil {
 		l.files, l.spareFile, l.activeFile, l.writeOffset = append(l.files, successor), nil, successor, 0
 		l.reservedBytes = 0
@@ -299,21 +311,21 @@ func (l *Log) writeGroup(successor *logFile) error {
 	return nil
 }
 
-// writeEncodedGroup fills in the header of group, and makes group durable at l.writeOffset.
-func (l *Log) writeEncodedGroup(header *groupHeader, group []byte) error {
-	file := l.activeFile
-	if l.isVerifiable() && l.writeOffset%minPageBytes+int64(len(group)) > minPageBytes {
+// writeGroup fills in the header of group, and writes group at offset. isVerifiable allows a timed marker.
+func (f *logFile) writeGroup(header *groupHeader, group []byte, offset int64, wallClock clock.Clock, isVerifiable bool) error {
+	if isVerifiable && offset%minPageBytes+int64(len(group)) > minPageBytes {
 		// A header before a partial payload looks like damage to a synced group, so an end marker stays until the rest is written.
-		appendTimedMarker(group[:0], file.sequence, l.writeOffset, l.options.Clock.ReadWall())
-		if _, err := file.WriteAt(group, l.writeOffset); err != nil {
+		appendTimedMarker(group[:0], f.sequence, offset, wallClock.ReadWall())
+		if _, err := f.WriteAt(group, offset); err != nil {
 			return err
 		}
 		group = group[:groupHeaderBytes]
 	}
 	// The clock is read last, because Open compares its value with the change time that the write sets.
-	header.wallUnixNanos = uint64(l.options.Clock.ReadWall().UnixNano())
-	header.encode(group, file.sequence, l.writeOffset)
-	return file.writeDurably(group, l.writeOffset)
+	header.wallUnixNanos = uint64(wallClock.ReadWall().UnixNano())
+	header.encode(group, f.sequence, offset)
+	_, err := f.WriteAt(group, offset)
+	return err
 }
 
 // CacheUncommittedEntries loads the entries above both committedIndex and the stored commit index. From then on, no
@@ -375,7 +387,7 @@ func (l *Log) Reset(index, term uint64) error {
 	l.state.oldestSequence, l.state.baseIndex, l.state.baseTerm = l.activeFile.sequence, index, term
 	l.positions, l.cache, l.cacheBytes = nil, nil, 0
 	l.mutex.Unlock()
-	if err := l.writeGroup(nil); err != nil {
+	if err := l.writeGroup(nil, nil); err != nil {
 		return err
 	}
 	l.maintenanceMutex.Lock()
@@ -395,7 +407,7 @@ func (l *Log) Close() error {
 	l.maintenanceMutex.Lock()
 	defer l.maintenanceMutex.Unlock()
 	l.mutex.Lock()
-	wasClosed, files := l.isClosed, l.listFiles()
+	wasClosed, files := l.isClosed, append(l.listFiles(), l.listSideFiles()...)
 	l.isClosed = true
 	l.mutex.Unlock()
 	if wasClosed {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -51,6 +52,9 @@ type opener struct {
 	readBuffer   []byte
 	hasSyncedEnd bool
 	stopRecord   string // empty if there was none
+	// sideNames are the side files in the directory, and sideGroups the intact groups of those to which the log refers.
+	sideNames  []string
+	sideGroups []sideGroup
 }
 
 func (o *opener) openLog() error {
@@ -94,7 +98,10 @@ func (o *opener) openLog() error {
 	}
 	// The new location and the cleared claim are one atomic write, so that no later Open verifies a restored copy.
 	o.state.locationHash, o.state.isComplete = locationHash, o.isVerified
-	if err := o.writeGroup(nil); err != nil {
+	if err := o.appendSideGroups(); err != nil {
+		return err
+	}
+	if err := o.writeGroup(nil, nil); err != nil {
 		return err
 	}
 	// This follows the group, which has cleared isOriginal if the record differed.
@@ -111,6 +118,9 @@ func (o *opener) listSequences() error {
 	names, err := o.fs.List(o.directory)
 	o.hasSyncedEnd = slices.Contains(names, syncedEndName)
 	for _, name := range names {
+		if strings.HasPrefix(name, sideFilePrefix) {
+			o.sideNames = append(o.sideNames, name)
+		}
 		if digits, isLogFile := strings.CutSuffix(name, fileSuffix); isLogFile {
 			sequence, err := strconv.ParseUint(digits, 16, 64)
 			if err != nil || name != formatFileName(sequence) {
@@ -220,6 +230,9 @@ func (o *opener) recoverLog(scans []*fileScan, last *fileScan, locationHash uint
 	if o.state.isOriginal, err = o.checkOrigin(last, active); err != nil {
 		return err
 	}
+	if err := o.scanSideFiles(last, active); err != nil {
+		return err
+	}
 	if err := o.detectCopy(last); err != nil {
 		return err
 	}
@@ -253,8 +266,13 @@ func (o *opener) replayEntries(entries []scannedEntry) error {
 	return nil
 }
 
-// removeUnusedFiles removes the obsolete files and the spare one, which may be incomplete.
+// removeUnusedFiles removes the side files, the obsolete files and the spare one, which may be incomplete.
 func (o *opener) removeUnusedFiles() error {
+	for _, name := range o.sideNames {
+		if err := o.fs.Remove(filepath.Join(o.directory, name)); err != nil {
+			return err
+		}
+	}
 	for _, sequence := range o.sequences {
 		if sequence < o.state.oldestSequence || sequence > o.activeFile.sequence {
 			if err := o.fs.Remove(o.getPath(sequence)); err != nil {

@@ -90,10 +90,7 @@ func (l *Log) checkOrigin(last, active *fileScan) (bool, error) {
 	if err != nil || expected == "" || !isEqual || !header.isComplete && !header.isOriginal {
 		return false, err
 	}
-	writeTime := time.Unix(0, int64(header.wallUnixNanos))
-	if active.markerTime.After(writeTime) {
-		writeTime = active.markerTime
-	}
+	writeTime := getLatestTime(time.Unix(0, int64(header.wallUnixNanos)), active.markerTime)
 	for _, scan := range []*fileScan{last, active} {
 		inode, err := l.fs.GetInode(l.getPath(scan.file.sequence))
 		if err != nil || inode.ChangeTime.Sub(writeTime) > ChangeTimeTolerance {

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // fileScan is the result of decoding one file.
@@ -27,6 +30,8 @@ type scannedEntry struct {
 
 func (s *fileScan) isSealed() bool { return s.lastHeader != nil && s.lastHeader.isSealed }
 
+func getLatestTime(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
+
 // decodeContent decodes groups up to the first one that is not intact.
 func (s *fileScan) decodeContent(content []byte) error {
 	sequence := s.file.sequence
@@ -35,9 +40,14 @@ func (s *fileScan) decodeContent(content []byte) error {
 		if err != nil {
 			return err
 		}
-		start := s.endOffset + groupHeaderBytes
-		if header == nil || header.payloadBytes > uint64(int64(len(content))-start) ||
-			header.payloadChecksum != computeChecksum(content[start:][:header.payloadBytes]) {
+		var entries []*raftpb.Entry
+		offset, isIntact := s.endOffset+groupHeaderBytes, false
+		if header != nil {
+			if entries, isIntact, err = header.decodePayload(content[offset:]); err != nil {
+				return fmt.Errorf("offset %d: %w", s.endOffset, err)
+			}
+		}
+		if !isIntact {
 			s.hasEndMarker = hasTag(content, endMagic, sequence, s.endOffset)
 			s.markerTime = decodeMarkerTime(content, sequence, s.endOffset)
 			if header != nil {
@@ -45,12 +55,8 @@ func (s *fileScan) decodeContent(content []byte) error {
 			}
 			return cmp.Or(s.checkNoLaterGroup(content), s.checkNotTruncated(cmp.Or(header, s.lastHeader)))
 		}
-		s.lastHeader, s.lastOffset, s.endOffset = header, s.endOffset, start+int64(header.payloadBytes)
-		for offset := start; offset < s.endOffset; {
-			entry := decodeEntry(content[offset:s.endOffset])
-			if entry == nil {
-				return fmt.Errorf("entry at offset %d is malformed: %w", offset, ErrCorrupt)
-			}
+		s.lastHeader, s.lastOffset, s.endOffset = header, s.endOffset, offset+int64(header.payloadBytes)
+		for _, entry := range entries {
 			recordBytes := getRecordBytes(entry)
 			s.entries = append(s.entries, scannedEntry{
 				entry.GetIndex(), position{term: entry.GetTerm(), sequence: sequence, offset: offset, recordBytes: recordBytes},

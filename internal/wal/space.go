@@ -72,5 +72,5 @@ func (l *Log) releaseSpace() error {
 	if successor == nil || l.writeOffset == 0 {
 		return nil
 	}
-	return l.writeGroup(successor)
+	return l.writeGroup(successor, nil)
 }
