@@ -29,6 +29,10 @@ func (f osFile) WriteBack() error {
 	return err
 }
 
+func (f osFile) Allocate(sizeBytes int64) error {
+	return f.runSystemCall("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, sizeBytes) })
+}
+
 // runSystemCall repeats call while a signal interrupts it.
 func (f osFile) runSystemCall(name string, call func(descriptor int) error) error {
 	connection, err := f.SyscallConn()

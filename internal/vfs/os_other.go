@@ -28,6 +28,8 @@ func DescribeBtrfsMounts(string) string { return "" }
 
 func (osFile) WriteBack() error { return nil }
 
+func (osFile) Allocate(int64) error { return errors.ErrUnsupported }
+
 func (osFile) trackMapping() (release func(), err error) { return func() {}, nil }
 
 // getAvailableBytes uses Bsize, which on macOS is the unit of the block counts.

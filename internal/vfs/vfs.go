@@ -73,6 +73,9 @@ type File interface {
 	// WriteBack sends the unsynced writes to the device and waits for it, so that a later Sync has little to do. It makes
 	// nothing durable, and does nothing on a platform without support. An error has the same meaning as one of Sync.
 	WriteBack() error
+	// Allocate extends an empty file to sizeBytes of zeroes without writing them, and reserves their space. The first
+	// Sync of each part then has to write metadata. A file system that cannot do that returns errors.ErrUnsupported.
+	Allocate(sizeBytes int64) error
 	// Truncate sets the size of the file.
 	Truncate(sizeBytes int64) error
 	// GetSize returns the size of the file in bytes.

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
@@ -19,6 +20,8 @@ const (
 	maxFreeSpaceDivisor = 4
 	// Preallocation syncs after each zeroSyncBytes, so that a sync of the log never queues behind more than that.
 	zeroSyncBytes = 256 << 10
+	// A log that grows faster than this gets files without written zeroes, which would double its traffic to the disk.
+	maxZeroedBytesPerSecond = 48 << 20
 	// maxRecyclableFiles bounds the obsolete files that are kept for reuse.
 	maxRecyclableFiles = 4
 )
@@ -130,10 +133,20 @@ func (l *Log) forgetObsoleteFile(file *logFile) {
 	l.obsoleteFiles = slices.DeleteFunc(l.obsoleteFiles, func(other *logFile) bool { return other == file })
 }
 
+// appendProgress is position.cumulativeBytes of the last entry at a monotonic time.
+type appendProgress struct {
+	time            time.Duration
+	cumulativeBytes int64
+}
+
 // prepareSpareFile requires l.maintenanceMutex. The active file cannot change while there is no spare one.
 func (l *Log) prepareSpareFile() error {
 	l.mutex.RLock()
 	hasSpareFile, activeFile := l.spareFile != nil, *l.files[len(l.files)-1]
+	progress := appendProgress{time: l.options.Clock.ReadMonotonic()}
+	if len(l.positions) > 0 {
+		progress.cumulativeBytes = l.positions[len(l.positions)-1].cumulativeBytes
+	}
 	var obsoleteFile *logFile
 	if i := slices.IndexFunc(l.obsoleteFiles, func(file *logFile) bool { return file.isRecyclable }); i >= 0 {
 		obsoleteFile = l.obsoleteFiles[i]
@@ -142,12 +155,16 @@ func (l *Log) prepareSpareFile() error {
 	if hasSpareFile {
 		return nil
 	}
+	previous := l.spareProgress
+	l.spareProgress = progress
+	writesZeroes := progress.time == previous.time ||
+		float64(progress.cumulativeBytes-previous.cumulativeBytes) <= maxZeroedBytesPerSecond*(progress.time-previous.time).Seconds()
 	var spareFile *logFile
 	var err error
 	if obsoleteFile != nil {
 		spareFile, err = l.recycleFile(obsoleteFile, activeFile.sequence+1)
 	} else {
-		spareFile, err = l.createFile(activeFile.sequence+1, fileGrowthFactor*activeFile.sizeBytes)
+		spareFile, err = l.createFile(activeFile.sequence+1, fileGrowthFactor*activeFile.sizeBytes, writesZeroes)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -166,8 +183,8 @@ func (l *Log) recycleFile(obsoleteFile *logFile, sequence uint64) (*logFile, err
 	return l.finishFile(&file, nil)
 }
 
-// createFile writes zeroes, because the first write to space that is merely reserved needs a journal commit.
-func (l *Log) createFile(sequence uint64, sizeBytes int64) (*logFile, error) {
+// createFile only reserves the space unless writesZeroes. The first write to such space needs a journal commit.
+func (l *Log) createFile(sequence uint64, sizeBytes int64, writesZeroes bool) (*logFile, error) {
 	sizeBytes = min(sizeBytes, l.options.SegmentBytes)
 	freeBytes, err := l.fs.GetFreeBytes(l.directory)
 	// Preallocation must leave the last space to the storage engine, which needs it to apply deletes.
@@ -182,11 +199,11 @@ func (l *Log) createFile(sequence uint64, sizeBytes int64) (*logFile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create log file of %d bytes: %w", sizeBytes, err)
 	}
-	for offset := int64(0); offset < sizeBytes && err == nil; offset += int64(len(zeroes)) {
-		_, err = file.WriteAt(zeroes[:min(int64(len(zeroes)), sizeBytes-offset)], offset)
-		if err == nil && offset > 0 && offset%zeroSyncBytes == 0 && !l.isSyncWaiting.Load() {
-			err = file.Sync()
-		}
+	if !writesZeroes {
+		err = file.Allocate(sizeBytes)
+	}
+	if writesZeroes || errors.Is(err, errors.ErrUnsupported) {
+		err = l.writeZeroes(file)
 	}
 	var reopened vfs.File
 	if err == nil {
@@ -196,6 +213,16 @@ func (l *Log) createFile(sequence uint64, sizeBytes int64) (*logFile, error) {
 		err, file.File = file.Close(), reopened
 	}
 	return l.finishFile(file, err)
+}
+
+func (l *Log) writeZeroes(file *logFile) (err error) {
+	for offset := int64(0); offset < file.sizeBytes && err == nil; offset += int64(len(zeroes)) {
+		_, err = file.WriteAt(zeroes[:min(int64(len(zeroes)), file.sizeBytes-offset)], offset)
+		if err == nil && offset > 0 && offset%zeroSyncBytes == 0 && !l.isSyncWaiting.Load() {
+			err = file.Sync()
+		}
+	}
+	return err
 }
 
 // finishFile makes file a durable, empty log file. If that or the preceding step (err) fails, it removes the file.
@@ -237,7 +264,7 @@ func (l *Log) Rotate() error {
 	if err := l.removeObsoleteFiles(); err != nil {
 		return err
 	}
-	successor, err := l.createFile(l.activeFile.sequence+1, initialFileBytes)
+	successor, err := l.createFile(l.activeFile.sequence+1, initialFileBytes, true)
 	if err != nil {
 		return err
 	}

@@ -107,6 +107,8 @@ type Log struct {
 
 	// maintenanceMutex serializes the creation and removal of files. It is acquired before mutex.
 	maintenanceMutex sync.Mutex
+	// spareProgress is from the last preparation of a spare file. maintenanceMutex guards it.
+	spareProgress appendProgress
 
 	// mutex guards the fields below, and is never held during I/O. Only the writing goroutine changes state,
 	// positions, cache and files, so it reads them without the mutex.

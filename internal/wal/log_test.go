@@ -22,10 +22,13 @@ import (
 
 const directory = "/data/wal"
 
-type manualClock struct{ now time.Time }
+type manualClock struct {
+	now       time.Time
+	monotonic time.Duration
+}
 
 func (c *manualClock) ReadWall() time.Time          { return c.now }
-func (c *manualClock) ReadMonotonic() time.Duration { return 0 }
+func (c *manualClock) ReadMonotonic() time.Duration { return c.monotonic }
 
 // fixture is a disk with small log files and a manual clock.
 type fixture struct {

@@ -133,7 +133,7 @@ func (o *opener) listSequences() error {
 }
 
 func (o *opener) createFirstFile() error {
-	file, err := o.createFile(firstSequence, initialFileBytes)
+	file, err := o.createFile(firstSequence, initialFileBytes, true)
 	if err == nil {
 		o.files, o.activeFile, o.state.oldestSequence = []*logFile{file}, file, firstSequence
 	}

@@ -2,6 +2,7 @@ package wal_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -29,4 +30,28 @@ func TestSyncThatNeedsNextFileWaitsForFewSyncs(t *testing.T) {
 		require.LessOrEqual(t, syncCount, maxSyncCount)
 	}
 	require.Greater(t, len(f.listPaths()), 5)
+}
+
+func TestOnlySlowLogWritesZeroes(t *testing.T) {
+	for interval, expectsZeroes := range map[time.Duration]bool{10 * time.Millisecond: false, 100 * time.Millisecond: true} {
+		f := newFixture(t, 1)
+		f.options.SegmentBytes = 4 << 20
+		log := f.openLog()
+		require.NoError(t, log.Maintain())
+		syncCount := 0
+		f.fs.SetHook(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationSync {
+				syncCount++
+			}
+			return nil
+		})
+		const groupCount = 20
+		for range groupCount {
+			f.clock.monotonic += interval
+			appendGroups(t, log, 1, make([]byte, 1<<20))
+		}
+		require.Equal(t, expectsZeroes, syncCount > 2*groupCount, "%d syncs with 1 MiB in each %v", syncCount, interval)
+		f.fs.SimulatePowerLoss()
+		require.EqualValues(t, groupCount, getLastIndex(f.openLog()))
+	}
 }

@@ -63,6 +63,11 @@ func (f *file) WriteAt(data []byte, offset int64) (byteCount int, err error) {
 	return byteCount, err
 }
 
+func (f *file) Allocate(sizeBytes int64) error {
+	_, err := f.WriteAt(make([]byte, sizeBytes), 0)
+	return err
+}
+
 func (f *file) Truncate(sizeBytes int64) error {
 	return f.runOperation(OperationTruncate, func() error {
 		if sizeBytes < 0 {
