@@ -280,6 +280,10 @@ func (l *Log) writeGroup(successor *logFile, onWritten func()) error {
 	header := newGroupHeader(state, l.buffer[groupHeaderBytes:])
 	header.isSealed, header.fileBytes = successor != nil, file.sizeBytes
 	group := appendTag(l.buffer, endMagic, file.sequence, endOffset)
+	// The kernel would first read the rest of a last page that it has not cached.
+	markerEnd := endOffset + tagBytes
+	pageEnd := min((markerEnd+minPageBytes-1)/minPageBytes*minPageBytes, file.sizeBytes)
+	group = append(group, zeroes[:max(0, pageEnd-markerEnd)]...)
 	err := file.writeGroup(&header, group, l.writeOffset, l.options.Clock, l.isVerifiable())
 	if err == nil {
 		if onWritten != nil {

@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/voskar-cloud/revstore/internal/vfs"
 	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
+	"github.com/voskar-cloud/revstore/internal/wal"
 )
 
 func TestSyncThatNeedsNextFileWaitsForFewSyncs(t *testing.T) {
@@ -54,4 +56,35 @@ func TestOnlySlowLogWritesZeroes(t *testing.T) {
 		f.fs.SimulatePowerLoss()
 		require.EqualValues(t, groupCount, getLastIndex(f.openLog()))
 	}
+}
+
+// pageEndFS records the offsets at which writes of more than a header end.
+type pageEndFS struct {
+	*memfs.FS
+	endOffsets *[]int64
+}
+
+type pageEndFile struct {
+	vfs.File
+	endOffsets *[]int64
+}
+
+func (f pageEndFS) Open(path string) (vfs.File, error) {
+	file, err := f.FS.Open(path)
+	return pageEndFile{file, f.endOffsets}, err
+}
+
+func (f pageEndFile) WriteAt(data []byte, offset int64) (int, error) {
+	if len(data) > groupHeaderBytes {
+		*f.endOffsets = append(*f.endOffsets, offset+int64(len(data)))
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+func TestGroupsEndWithWholePages(t *testing.T) {
+	var endOffsets []int64
+	log, err := wal.Open(pageEndFS{memfs.New(1), &endOffsets}, directory, wal.Options{})
+	require.NoError(t, err)
+	appendGroups(t, log, 2, make([]byte, 3000))
+	require.Equal(t, []int64{pageBytes, pageBytes, 2 * pageBytes}, endOffsets)
 }
