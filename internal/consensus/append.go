@@ -70,9 +70,6 @@ func (n *Node) queueAppend(entries []*raftpb.Entry, responses []*raftpb.Message,
 	queue := &n.appends
 	if mustSync {
 		queue.pending.writes = append(queue.pending.writes, logWrite{n.getHardState(), entries})
-		for _, entry := range entries {
-			n.stagger.recordArrival(n.now, entry.GetIndex())
-		}
 		n.appendSignal.notify()
 		n.queueSideWrite()
 	}
@@ -90,14 +87,13 @@ func (n *Node) queueAppend(entries []*raftpb.Entry, responses []*raftpb.Message,
 func (n *Node) stepAppend() bool {
 	n.mutex.Lock()
 	work := n.appends.pending
-	if n.failure != nil || n.fetch.isInstalling || work.isEmpty() || n.stagger.getSyncDelay(n.config.Clock.ReadMonotonic()) > 0 {
+	if n.failure != nil || n.fetch.isInstalling || work.isEmpty() {
 		n.mutex.Unlock()
 		return false
 	}
 	n.appends.pending, n.appends.writing, n.appends.inProgress = appendWork{}, work.writes, work.responses
 	n.appends.isBusy, n.appends.busySince = true, n.config.Clock.ReadMonotonic()
 	n.appends.startSidePeriod(&work)
-	n.stagger.isTurnPending = false
 	n.mutex.Unlock()
 
 	if err := n.writeLog(&work); err != nil {

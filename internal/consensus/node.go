@@ -95,7 +95,6 @@ type Node struct {
 	// isTrustUnsynced lasts from the end of recovery until the log has recorded that it is complete.
 	isTrustUnsynced bool
 
-	stagger staggerState
 	appends      appendQueue
 	applies      applyQueue
 	logRead      logReadState

@@ -28,7 +28,7 @@ type Worker struct {
 // ListWorkers returns the activities that Run, or a simulation, must drive. Cancelling ctx ends a snapshot fetch.
 func (n *Node) ListWorkers(ctx context.Context) []Worker {
 	workers := []Worker{
-		{"append", n.appendSignal, 0, n.stepAppend, n.getAppendDelay},
+		{"append", n.appendSignal, 0, n.stepAppend, nil},
 		{"apply", n.applySignal, 0, n.stepApply, nil},
 		{"fetch", n.fetchSignal, 0, func() bool { return n.stepFetch(ctx) }, nil},
 		{"log read", n.logReadSignal, 0, n.stepLogRead, nil},

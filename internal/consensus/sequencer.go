@@ -25,7 +25,7 @@ func (n *Node) sequenceRecords() {
 		return
 	}
 	switch {
-	case !sequencer.IsEntryDue(n.countPipelineEntries(), n.getBatchingTime()):
+	case !sequencer.IsEntryDue(n.countPipelineEntries(), n.now-n.leadership.lastEntryTime):
 	case n.health.MaxWriteIndex == 0 || n.lastIndex < n.health.MaxWriteIndex:
 		sequencer.PackEntry(n.appendRecords)
 	case sequencer.GetUrgentCount() > 0:
@@ -74,7 +74,6 @@ func (n *Node) appendRecords(records []logentry.Record) bool {
 		return false
 	}
 	n.leadership.lastEntryTime = n.now
-	n.stagger.advanceSlot(n.now)
 	n.recordAppendedEntry(records)
 	n.recordHolders(records, len(n.leadership.entryBuffer))
 	return true

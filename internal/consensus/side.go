@@ -79,7 +79,7 @@ func (q *appendQueue) startSidePeriod(work *appendWork) {
 func (n *Node) finishSidePeriod() {
 	side := &n.appends.side
 	if side.nextIndex > 0 {
-		n.recordStaggeredSync(n.now - n.appends.busySince)
+		n.overlap.RecordSync(n.now - n.appends.busySince)
 	}
 	side.nextIndex, side.released, side.durableLast = 0, nil, logentry.Position{}
 }
