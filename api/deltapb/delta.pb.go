@@ -636,9 +636,11 @@ type ServerState struct {
 	// The server is a member that is much slower than others, to which its clients should move.
 	IsSlow bool `protobuf:"varint,20,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	// The number of the server's subscriptions that have stripes, which is a measure of its load.
-	StripedCount  uint32 `protobuf:"varint,21,opt,name=striped_count,json=stripedCount,proto3" json:"striped_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StripedCount uint32 `protobuf:"varint,21,opt,name=striped_count,json=stripedCount,proto3" json:"striped_count,omitempty"`
+	// Unless this is zero, no revision from it up to that of the response lies within a restore, despite is_intermediate.
+	MinConsistentRevision int64 `protobuf:"varint,22,opt,name=min_consistent_revision,json=minConsistentRevision,proto3" json:"min_consistent_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ServerState) Reset() {
@@ -772,6 +774,13 @@ func (x *ServerState) GetIsSlow() bool {
 func (x *ServerState) GetStripedCount() uint32 {
 	if x != nil {
 		return x.StripedCount
+	}
+	return 0
+}
+
+func (x *ServerState) GetMinConsistentRevision() int64 {
+	if x != nil {
+		return x.MinConsistentRevision
 	}
 	return 0
 }
@@ -1211,7 +1220,7 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\fOmittedRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12%\n" +
-	"\x0efirst_revision\x18\x03 \x01(\x03R\rfirstRevision\"\xac\x04\n" +
+	"\x0efirst_revision\x18\x03 \x01(\x03R\rfirstRevision\"\xe4\x04\n" +
 	"\vServerState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1b\n" +
@@ -1230,7 +1239,8 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\n" +
 	"proxy_path\x18\r \x01(\fR\tproxyPath\x12\x17\n" +
 	"\ais_slow\x18\x14 \x01(\bR\x06isSlow\x12#\n" +
-	"\rstriped_count\x18\x15 \x01(\rR\fstripedCount\"\x9f\x02\n" +
+	"\rstriped_count\x18\x15 \x01(\rR\fstripedCount\x126\n" +
+	"\x17min_consistent_revision\x18\x16 \x01(\x03R\x15minConsistentRevision\"\x9f\x02\n" +
 	"\x11ReadEventsRequest\x12:\n" +
 	"\tselection\x18\x01 \x01(\v2\x1c.revstore.delta.v1.SelectionR\tselection\x12!\n" +
 	"\fmin_revision\x18\x02 \x01(\x03R\vminRevision\x12!\n" +

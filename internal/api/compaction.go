@@ -43,7 +43,7 @@ func (s *service) checkRangeVisible(ctx context.Context, request *pb.RangeReques
 func (s *service) prepareRange(ctx context.Context, request *pb.RangeRequest) error {
 	if s.Proxy != nil {
 		var stop func()
-		ctx, stop = s.cancelOnBacklog(ctx)
+		ctx, stop = s.cancelOnBacklog(ctx, request)
 		defer stop()
 	}
 	return cmp.Or(s.prepareRead(ctx, request.Serializable), s.checkRangeVisible(ctx, request))

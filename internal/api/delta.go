@@ -198,6 +198,7 @@ func (s *subscriber) handleRequest(request subscribeRequest) (err error) {
 			return err
 		}
 		s.subscription.SetPageMemory(s.connection)
+		s.subscription.IsExempt = s.omitsValues // Its reads take little of the link, which the background share protects.
 	}
 	s.subscription.RecordOmissionFields(request.SubscribeRequest)
 	if request.selection != nil {
@@ -378,6 +379,7 @@ type serverState struct {
 	proxyPath                           string
 	isSlow                              bool
 	mvcc.Boundaries
+	minConsistentRevision int64
 }
 
 // takeStateChange returns nil if the client has the current state.
@@ -385,7 +387,10 @@ func (s *subscriber) takeStateChange() *deltapb.ServerState {
 	member := s.Backend.GetStatus()
 	state := serverState{
 		member.ClusterID, member.MemberID, member.LeaderID, member.Term, member.HopCount, uint32(s.stripeRegistry.stripedCount.Load()),
-		member.ProxyPath, member.ShedsClients, s.Backend.GetStore().GetBoundaries(),
+		member.ProxyPath, member.ShedsClients, s.Backend.GetStore().GetBoundaries(), 0,
+	}
+	if s.Proxy == nil {
+		state.minConsistentRevision = s.Backend.GetHub().GetMinConsistentRevision()
 	}
 	if state == s.sentState && s.probeID == s.sentProbeID {
 		return nil
@@ -397,6 +402,6 @@ func (s *subscriber) takeStateChange() *deltapb.ServerState {
 		ProxyPath:      []byte(state.proxyPath),
 		OldestRevision: int64(state.OldestRevision), OldestWatchRevision: int64(state.OldestWatchRevision), PurgeRevision: int64(state.PurgeRevision),
 		OldestVisibleRevision: int64(state.OldestVisibleRevision), MidpointRevision: int64(state.MidpointRevision),
-		CompactRevision: int64(state.CompactRevision),
+		CompactRevision: int64(state.CompactRevision), MinConsistentRevision: state.minConsistentRevision,
 	}
 }

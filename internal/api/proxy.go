@@ -25,6 +25,13 @@ const maxRefusalDuration = time.Second
 // backlogCheckInterval separates the calls of Proxy.HasBacklog for a read that waits for its barrier.
 const backlogCheckInterval = deltapb.HeartbeatInterval
 
+// A read of minBulkKeyCount copied keys waits for a backlog for up to bulkReadTimeout. Forwarding it would add its bytes to
+// the link whose lack of capacity has usually caused that backlog.
+const (
+	minBulkKeyCount = 256
+	bulkReadTimeout = 5 * time.Second
+)
+
 var errAttestOnProxy = grpcstatus.Error(codes.FailedPrecondition, "revstore: this endpoint is a proxy; send the attestation to the member itself")
 
 // Proxy completes the Backend of a server that is no member. That Backend's store has only some keys, and its Execute
@@ -77,11 +84,12 @@ func (s proxyRouter) routeUnary(
 
 // cancelOnBacklog returns a context that ends with status.ErrNotHeld once the proxy has a backlog. The barrier of a read
 // completes only after that backlog, whereas a forwarded read does not wait for it.
-func (s *service) cancelOnBacklog(parent context.Context) (_ context.Context, stop func()) {
+func (s *service) cancelOnBacklog(parent context.Context, request *pb.RangeRequest) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(parent)
+	startTime := time.Now()
 	var checkBacklog func()
 	checkBacklog = func() {
-		if s.Proxy.HasBacklog() {
+		if s.Proxy.HasBacklog() && (time.Since(startTime) >= bulkReadTimeout || !s.isBulkRead(request)) {
 			cancel(status.ErrNotHeld)
 		} else if ctx.Err() == nil {
 			time.AfterFunc(backlogCheckInterval, checkBacklog)
@@ -99,7 +107,8 @@ func (s *service) canHandleRequest(request any) bool {
 	switch request := request.(type) {
 	case *pb.RangeRequest:
 		// Without a barrier, the local store could miss a write that this proxy has just acknowledged.
-		return !request.Serializable && s.Proxy.HoldsRange(kv.ParseRange(request.Key, request.RangeEnd), kv.Revision(request.Revision))
+		return !request.Serializable &&
+			(s.Proxy.HoldsRange(kv.ParseRange(request.Key, request.RangeEnd), kv.Revision(request.Revision)) || s.isBulkRead(request))
 	case *pb.PutRequest:
 		isBatched = !request.IgnoreValue
 	case *pb.DeleteRangeRequest:
@@ -108,6 +117,19 @@ func (s *service) canHandleRequest(request any) bool {
 		isBatched = isSingleKeyWrite(request) && len(listPastRanges(request)) == 0
 	}
 	return isBatched && proto.Size(request.(proto.Message)) <= maxBatchedRequestBytes
+}
+
+// isBulkRead reports whether a copy has the keys and the revision of request, and its response has about minBulkKeyCount or more.
+func (s *service) isBulkRead(request *pb.RangeRequest) bool {
+	if len(request.RangeEnd) == 0 || request.CountOnly || request.Limit > 0 && request.Limit < minBulkKeyCount {
+		return false
+	}
+	store := s.Backend.GetStore()
+	counted, err := store.Range(&pb.RangeRequest{Key: request.Key, RangeEnd: request.RangeEnd, CountOnly: true})
+	if err == nil && request.Revision > 0 {
+		_, err = store.Range(&pb.RangeRequest{Key: request.Key, Revision: min(request.Revision, counted.Header.Revision), KeysOnly: true})
+	}
+	return err == nil && counted.Count >= minBulkKeyCount
 }
 
 // maxBatchedRequestBytes keeps a batch of ExecuteTxns below the receive limit of every server.

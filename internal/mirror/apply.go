@@ -113,6 +113,7 @@ func (c *Cache) applyEvents(response *PreparedResponse) error {
 
 // adoptState keeps the higher boundaries, because another server can be behind the last.
 func (c *Cache) adoptState(state *deltapb.ServerState) {
+	c.minConsistentRevision = kv.Revision(state.MinConsistentRevision)
 	b := &c.boundaries
 	b.OldestRevision = max(b.OldestRevision, kv.Revision(state.OldestRevision))
 	b.OldestWatchRevision = max(b.OldestWatchRevision, kv.Revision(state.OldestWatchRevision))
@@ -176,7 +177,8 @@ func (c *Cache) publishRevision(revision kv.Revision) error {
 	boundaries := c.boundaries
 	boundaries.OldestRevision = min(boundaries.OldestRevision, revision)
 	boundaries.OldestWatchRevision = min(boundaries.OldestWatchRevision, revision+1)
-	published := view{cache: c, revision: revision, oldestRevision: boundaries.OldestRevision, isIntermediate: c.MayBeIntermediate(revision)}
+	published := view{cache: c, revision: revision, oldestRevision: boundaries.OldestRevision}
+	published.isIntermediate = c.MayBeIntermediate(revision) && (c.minConsistentRevision == 0 || revision < c.minConsistentRevision)
 	c.follower.Publish(published, boundaries)
 	c.isContiguous = true
 	return nil

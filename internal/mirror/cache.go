@@ -71,6 +71,8 @@ type Cache struct {
 	// revision is the published one. eventRevision is that of the last event, and above revision while that is unpublished.
 	revision, eventRevision kv.Revision
 	boundaries              mvcc.Boundaries
+	// minConsistentRevision is that of the last deltapb.ServerState.
+	minConsistentRevision kv.Revision
 	// accessSequence is that of the last state that adoptAccess has adopted. pendingAccess is nil, or waits for that.
 	accessSequence uint64
 	pendingAccess  *auth.State

@@ -52,7 +52,8 @@ func (s *loadSource) ScanRange(ctx context.Context, request *pb.RangeRequest, vi
 	}
 	// Each scan starts serially, which shows the size of its values.
 	scan := parallelScan{request: proto.CloneOf(request), partBytes: partBytes}
-	summary, err := s.Forwarder.ScanRange(ctx, request, func(versions []*mvccpb.KeyValue) error {
+	serial := reads.Scanner{FailoverClient: s.GetBulkLink()}
+	summary, err := serial.ScanRange(ctx, request, func(versions []*mvccpb.KeyValue) error {
 		s.receivedBytes += scan.recordVersions(versions)
 		err := visit(versions)
 		scan.request.Key = kv.NewKeyRange(versions[len(versions)-1].Key).End
@@ -71,7 +72,7 @@ func (s *loadSource) ScanRange(ctx context.Context, request *pb.RangeRequest, vi
 			s.readers = append(s.readers, reads.Scanner{FailoverClient: s.StartSibling(readersCtx, index)})
 		}
 	}
-	return nil, scan.run(ctx, s.Forwarder, s.readers, visit)
+	return nil, scan.run(ctx, serial, s.readers, visit)
 }
 
 // stopReaders follows the last of consecutive loads.

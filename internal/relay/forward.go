@@ -30,6 +30,9 @@ import (
 // client, so a flood that reached that limit would make it refuse the calls of the proxy's other clients.
 const maxForwardedCallCount = 512
 
+// minBulkResponseBytes is the limit on a response from which its read takes upstream.FailoverClient.GetBulkLink.
+const minBulkResponseBytes = 1 << 20
+
 // Forwarder repeats incoming calls on the current session of a FailoverClient.
 type Forwarder struct {
 	reads.Scanner
@@ -103,7 +106,11 @@ func (f *Forwarder) ForwardUnary(
 		defer f.callSlots.Release(1)
 	}
 	ctx = f.newOutgoingContext(ctx)
-	err = f.RunRequest(ctx, request, isIdempotent, func(session *upstream.Session) error {
+	link := f.FailoverClient
+	if isIdempotent && maxResponseBytes >= minBulkResponseBytes {
+		link = f.GetBulkLink()
+	}
+	err = link.RunRequest(ctx, request, isIdempotent, func(session *upstream.Session) error {
 		return session.Connection.Invoke(ctx, method, request, &response, grpc.MaxCallRecvMsgSize(maxResponseBytes))
 	})
 	err = convertSizeError(err, maxResponseBytes)
@@ -153,7 +160,7 @@ func (f *Forwarder) ForwardRangeStream(
 ) error {
 	// The last keys share their message with the summary, as they do on a member.
 	var unsent []*mvccpb.KeyValue
-	summary, err := f.ScanRangeInOrder(f.newOutgoingContext(client.Context()), request, order, func(
+	summary, err := reads.Scanner{FailoverClient: f.GetBulkLink()}.ScanRangeInOrder(f.newOutgoingContext(client.Context()), request, order, func(
 		versions []*mvccpb.KeyValue,
 	) error {
 		versions, unsent = unsent, versions

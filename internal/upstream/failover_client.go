@@ -70,7 +70,9 @@ type FailoverClient struct {
 	connectError atomic.Pointer[error]
 	preference   int
 	awaited      awaitedProxies
-	standbys     standbyPool
+	// bulkLink is a sibling that runs together with the standby sessions, or nil.
+	bulkLink atomic.Pointer[FailoverClient]
+	standbys standbyPool
 	// busyTime is when a subscription was last busy, and valueFailureTime when a valueReader last failed. Each can be nil.
 	busyTime, valueFailureTime atomic.Pointer[time.Time]
 	// omitsValues makes the next subscription use a valueReader.
@@ -117,6 +119,14 @@ func (l *FailoverClient) StartSibling(ctx context.Context, index int) *FailoverC
 	sibling.preference = l.preference%len(config.ListEndpoints()) + index + 1
 	go sibling.Run(ctx) //nolint:errcheck // Its calls then fail, and l detects a new cluster too.
 	return sibling
+}
+
+// GetBulkLink returns the link for a large read. That is l, unless it is busy: its writes would wait behind the response.
+func (l *FailoverClient) GetBulkLink() *FailoverClient {
+	if sibling := l.bulkLink.Load(); sibling != nil && sibling.current.Load().session.canServe() {
+		return sibling
+	}
+	return l
 }
 
 // Run replaces failed sessions. It returns ErrClusterReplaced, or the error of ctx.

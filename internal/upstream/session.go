@@ -61,6 +61,8 @@ type Session struct {
 	callCount atomic.Int64
 	// isIntermediate is that flag of the last heartbeat.
 	isIntermediate atomic.Bool
+	// hasSubscribed is set by OpenSubscription.
+	hasSubscribed atomic.Bool
 	// isServerStopping reports that a graceful stop has ended the heartbeats.
 	isServerStopping atomic.Bool
 }

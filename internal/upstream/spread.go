@@ -81,10 +81,11 @@ func (s *Session) answersProbe() bool {
 	return s.liveness.receiveTime.Load() > startTime
 }
 
-// isOverloaded reports whether the member of current has several busy subscriptions, and another member has fewer.
+// isOverloaded reports whether the member of current has several busy subscriptions, and another member has fewer. That
+// can be a slow one, whose link is still needed.
 func (l *FailoverClient) isOverloaded(current *Session) bool {
 	stripedCount := current.getStripedCount()
-	return stripedCount > 1 && slices.ContainsFunc(l.standbys.listAlternatives(current), func(other *Session) bool {
-		return other.getStripedCount() < stripedCount
+	return stripedCount > 1 && slices.ContainsFunc(l.standbys.listSessions(current), func(other *Session) bool {
+		return other.Endpoint != current.Endpoint && other.getStripedCount() < stripedCount
 	})
 }

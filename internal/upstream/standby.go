@@ -27,13 +27,32 @@ func (l *FailoverClient) runStandbys(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		endpoints := l.config.ListEndpoints()
+		siblingCtx, stopSibling := context.WithCancel(ctx)
+		l.bulkLink.Store(l.StartSibling(siblingCtx, 0))
 		var keepers sync.WaitGroup
-		if endpoints := l.config.ListEndpoints(); len(endpoints) > 1 {
-			for _, endpoint := range endpoints {
-				keepers.Go(func() { l.keepStandby(ctx, endpoint) })
-			}
+		for _, endpoint := range endpoints {
+			keepers.Go(func() { l.keepStandby(ctx, endpoint) })
 		}
 		keepers.Wait()
+		sibling := l.bulkLink.Swap(nil)
+		go func() {
+			defer stopSibling()
+			sibling.waitUntilIdle(ctx)
+		}()
+	}
+}
+
+// waitUntilIdle returns once the current session has no call, or ctx ends.
+func (l *FailoverClient) waitUntilIdle(ctx context.Context) {
+	for isIdle := false; !isIdle; {
+		select {
+		case <-time.After(drainTimeout):
+			session := l.current.Load().session
+			isIdle = session == nil || session.callCount.Load() == 0
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
@@ -95,16 +114,20 @@ func (p *standbyPool) takeSession(session *Session) bool {
 	return index >= 0
 }
 
-// listSessions returns those that can replace current, including one with its server.
+// listSessions returns those that can serve reads for current, including one with its server.
 func (p *standbyPool) listSessions(current *Session) []*Session {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(p.sessions), func(session *Session) bool { return !session.canReplace(current) })
+	return slices.DeleteFunc(slices.Clone(p.sessions), func(session *Session) bool {
+		return !session.canServe() || session.getClusterID() != current.getClusterID() || session.isProxy() != current.isProxy()
+	})
 }
 
 // listAlternatives returns the sessions with other servers that can replace current, in ascending order of their load.
 func (p *standbyPool) listAlternatives(current *Session) []*Session {
-	sessions := slices.DeleteFunc(p.listSessions(current), func(session *Session) bool { return session.Endpoint == current.Endpoint })
+	sessions := slices.DeleteFunc(p.listSessions(current), func(session *Session) bool {
+		return session.Endpoint == current.Endpoint || !session.canReplace(current)
+	})
 	rand.Shuffle(len(sessions), func(a, b int) { sessions[a], sessions[b] = sessions[b], sessions[a] })
 	slices.SortStableFunc(sessions, func(a, b *Session) int { return cmp.Compare(a.getLoad(), b.getLoad()) })
 	return sessions

@@ -65,7 +65,9 @@ type subscription struct {
 func (l *FailoverClient) OpenSubscription(ctx context.Context, session *Session) (_ deltapb.Delta_SubscribeClient, err error) {
 	s := &subscription{link: l, session: session, token: rand.Text(), suitableTime: time.Now()}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	s.omitsValues = l.omitsValues.Load() && l.mayOmitValues(session)
+	// After a move, all members share the backlog.
+	hasMoved := !session.hasSubscribed.Swap(true) && len(l.standbys.listSessions(session)) > 1
+	s.omitsValues = (l.omitsValues.Load() || hasMoved) && l.mayOmitValues(session)
 	ctx = metadata.AppendToOutgoingContext(s.ctx, rpcmeta.StripeTokenKey, s.token)
 	if s.omitsValues {
 		ctx = metadata.AppendToOutgoingContext(ctx, rpcmeta.OmitValuesKey, "true")
@@ -128,7 +130,7 @@ func (s *subscription) finishInterval(now time.Time, isBusy, hasBacklog bool) {
 		return
 	}
 	shouldOmit := l.mayOmitValues(s.session) && l.isOverloaded(s.session)
-	if shouldOmit == s.omitsValues {
+	if shouldOmit == s.omitsValues || s.omitsValues && hasBacklog {
 		s.suitableTime = now
 	}
 	if shouldOmit {

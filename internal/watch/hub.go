@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,6 +66,8 @@ type Stats struct {
 
 // Hub distributes published changes to streams.
 type Hub struct {
+	minConsistentRevision atomic.Int64
+
 	config   Config
 	replayer *replayer
 
@@ -184,6 +187,10 @@ func (h *Hub) publishChanges(
 	skipTo func(kv.Revision), retainEvent func(*kv.Event) *recentEvent,
 ) {
 	h.mutex.Lock()
+	// The changes of a skipped revision are unknown.
+	if revision != h.revision+kv.Revision(len(changes)) || slices.ContainsFunc(changes, func(change kv.Change) bool { return change.RestoredFrom != 0 }) {
+		h.minConsistentRevision.Store(int64(revision))
+	}
 	for index := range changes {
 		change := &changes[index]
 		skipTo(change.Revision - 1)
@@ -207,6 +214,9 @@ func (h *Hub) publishChanges(
 	clear(h.wokenStreams)
 	h.wokenStreams = h.wokenStreams[:0]
 }
+
+// GetMinConsistentRevision returns that field of deltapb.ServerState. It is meaningless after PublishWatched.
+func (h *Hub) GetMinConsistentRevision() int64 { return max(1, h.minConsistentRevision.Load()) }
 
 // GetStats returns the current load.
 func (h *Hub) GetStats() Stats {

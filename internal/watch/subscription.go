@@ -25,6 +25,8 @@ type Subscription struct {
 	afterKey     []byte
 	catchUp      catchUp
 	omissions    omissionState
+	// IsExempt frees all reads of Poll from the background share.
+	IsExempt bool
 }
 
 // OpenSubscription returns a subscription to no keys, which the caller must close. A startRevision of zero means the
@@ -57,7 +59,7 @@ func (s *Subscription) Poll(ctx context.Context) (page Page, err error) {
 		if s.omissions.isAccepted && s.omissions.partialBytes >= omissionTurns*hub.config.TurnBytes {
 			return s.omitRevisions(s.nextRevision), nil
 		}
-		isExempt := hub.recordStorageRead(&s.catchUp, s.nextRevision)
+		isExempt := hub.recordStorageRead(&s.catchUp, s.nextRevision) || s.IsExempt
 		if s.afterKey != nil {
 			// A new selection must apply from the next revision on, because its sync id can complete with this one.
 			page.Revision = s.nextRevision

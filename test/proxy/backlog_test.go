@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -10,8 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/client"
@@ -227,4 +230,50 @@ func TestLaggingProxyPassesHealthChecks(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, "the bug no longer shows")
 	}
 	t.Skip("expected failure: the health checks of a proxy wait for a barrier, which completes only after the backlog")
+}
+
+func TestProxyWithBacklogServesLargeListFromItsCopy(t *testing.T) {
+	t.Parallel()
+	const keyCount = 300
+	cluster := startCluster(t, localcluster.Config{})
+	var forwardedKeyCount atomic.Int64
+	var isIntermediate atomic.Bool
+	proxy := cluster.addProxyOf(clustertest.StartProxy(t, cluster.GetEndpoints()[0], clustertest.ProxyHooks{
+		FilterResponse: func(message proto.Message) ([]proto.Message, error) {
+			switch response := message.(type) {
+			case *deltapb.SubscribeResponse:
+				response.IsIntermediate = response.IsIntermediate || isIntermediate.Load()
+			case *pb.RangeResponse:
+				forwardedKeyCount.Add(int64(len(response.Kvs)))
+			}
+			return []proto.Message{message}, nil
+		},
+	}))
+	stream := proxy.holdTestKeys()
+	isIntermediate.Store(true)
+	var revision int64
+	for index := range keyCount / 100 {
+		var puts []clientv3.Op
+		for offset := range 100 {
+			puts = append(puts, clientv3.OpPut(fmt.Sprint("/test/", index*100+offset), ""))
+		}
+		written, err := proxy.Txn(cluster.Context).Then(puts...).Commit()
+		require.NoError(t, err)
+		revision = written.Header.Revision
+	}
+	for receivedCount := 0; receivedCount < keyCount; {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		receivedCount += len(response.Events)
+	}
+	for _, listRevision := range []int64{0, revision} {
+		response, err := proxy.Get(cluster.Context, "/test/", clientv3.WithPrefix(), clientv3.WithRev(listRevision), clientv3.WithLimit(500))
+		require.NoError(t, err)
+		require.Len(t, response.Kvs, keyCount)
+		require.Equal(t, revision, response.Header.Revision)
+	}
+	require.Zero(t, forwardedKeyCount.Load())
+	_, err := proxy.Get(cluster.Context, "/test/0")
+	require.NoError(t, err)
+	require.EqualValues(t, 1, forwardedKeyCount.Load(), "a small read does not wait for the backlog")
 }

@@ -55,12 +55,13 @@ type Subscriber struct {
 	cache          *mirror.Cache
 	requestBarrier func() (isConfirmed func() bool)
 
-	subscription       *watch.Subscription
-	requests           []request
-	barriers           []barrier
-	completions        watch.CompletionQueue
-	requestedBarrierID uint64
-	sentBoundaries     mvcc.Boundaries
+	subscription           *watch.Subscription
+	requests               []request
+	barriers               []barrier
+	completions            watch.CompletionQueue
+	requestedBarrierID     uint64
+	sentBoundaries         mvcc.Boundaries
+	sentConsistentRevision int64
 }
 
 // request waits for its ticket on a proxy.
@@ -182,11 +183,16 @@ func (s *Subscriber) handleRequest(next request) (err error) {
 
 func (s *Subscriber) takeStateChange() *deltapb.ServerState {
 	current := s.store.GetBoundaries()
-	if current == s.sentBoundaries {
+	var minConsistentRevision int64
+	if s.cache == nil {
+		minConsistentRevision = s.hub.GetMinConsistentRevision()
+	}
+	if current == s.sentBoundaries && minConsistentRevision == s.sentConsistentRevision {
 		return nil
 	}
-	s.sentBoundaries = current
+	s.sentBoundaries, s.sentConsistentRevision = current, minConsistentRevision
 	return &deltapb.ServerState{
-		OldestRevision: int64(current.OldestRevision), OldestWatchRevision: int64(current.OldestWatchRevision), PurgeRevision: int64(current.PurgeRevision),
+		MinConsistentRevision: minConsistentRevision,
+		OldestRevision:        int64(current.OldestRevision), OldestWatchRevision: int64(current.OldestWatchRevision), PurgeRevision: int64(current.PurgeRevision),
 	}
 }
