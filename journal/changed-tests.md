@@ -216,3 +216,5 @@ the product compares that change time, from the kernel's coarse clock, with the 
 The simulation's check that a member discards only damaged data was wrong in seed 77000206 at `989263b3`. The operator had started a member while the outcome
 of its addition was unknown. The refusal then cleared `hasLostData`, and the member, which took its predecessor's id from an outdated peer, removed a directory that it had never
 created. The check now exempts exactly the added members that have never opened a replica.
+
+`TestRangeReadNeverShowsPartOfOneApplyStep` imitated a restore with a batch of puts, between which a proxy may now read. It makes the same checks on a real restore.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mirror"
@@ -203,6 +204,11 @@ func TestRangeAboveDiskBudgetIsWatchedWithoutCopy(t *testing.T) {
 func TestRangeReadNeverShowsPartOfOneApplyStep(t *testing.T) {
 	const keyCount = 1000
 	f := newFixture(t, 1<<30)
+	f.member.applyCommands(t, mvcc.EncodeClusterVersion(clusterversion.Max))
+	restoredValue := strings.Repeat("r", 1<<10)
+	for index := range keyCount {
+		f.putValue(formatKey(index), restoredValue)
+	}
 	f.writeRandomValues(keyCount)
 	f.selectRanges(allKeys)
 	f.requireLoads(1)
@@ -215,11 +221,14 @@ func TestRangeReadNeverShowsPartOfOneApplyStep(t *testing.T) {
 	require.NoError(t, f.exchangeMessages())
 	require.NoError(t, child.exchangeMessages())
 
-	var commands [][]byte
 	for index := range keyCount {
-		commands = append(commands, f.reference.putValues([2]string{formatKey(index), "restored"}))
+		f.reference.putValues([2]string{formatKey(index), restoredValue})
 	}
-	f.member.applyCommands(t, commands...)
+	_, command, err := f.member.store.PlanRestore(&historypb.RestoreRequest{
+		Key: allKeys.Start, RangeEnd: allKeys.End, Source: &historypb.RestoreRequest_Revision{Revision: keyCount + 1},
+	}, mvcc.NewUnsharedBudget())
+	require.NoError(t, err)
+	f.member.applyCommands(t, command)
 	partialCount := 0
 	for f.pollServer(false) {
 		require.NoError(t, f.receiveResponse())
@@ -228,7 +237,7 @@ func TestRangeReadNeverShowsPartOfOneApplyStep(t *testing.T) {
 			require.ErrorIs(t, p.readRange(f.reference, allKeys, 0), status.ErrNotHeld)
 			// The headers of these would have a revision within the step.
 			require.ErrorIs(t, p.readRange(f.reference, kv.NewKeyRange([]byte(formatKey(0))), 0), status.ErrNotHeld)
-			require.ErrorIs(t, p.readRange(f.reference, allKeys, keyCount+1), status.ErrNotHeld)
+			require.ErrorIs(t, p.readRange(f.reference, allKeys, 2*keyCount+1), status.ErrNotHeld)
 		}
 		partialCount++
 	}
