@@ -65,10 +65,14 @@ func (i *interceptor) interceptUnary(
 	start := time.Now()
 	ctx = i.startDeadline(ctx, info.FullMethod, start)
 	err = i.admitCall(ctx, info.FullMethod)
-	if err == nil {
+	isForwarded := false
+	if err == nil && i.shouldForwardWhileBehind(info.FullMethod, request) {
+		response, isForwarded, err = i.tryForwardWhileBehind(deadline.StartCall(ctx, start), info.FullMethod, request)
+	}
+	if err == nil && !isForwarded {
 		response, err = i.authorizeUnary(ctx, info.FullMethod, request, i.chargeResponse(info.FullMethod, handler))
 	}
-	if i.isForwardable(ctx, info.FullMethod, err) {
+	if !isForwarded && i.isForwardable(ctx, info.FullMethod, err) {
 		response, err = i.forwardRefusedUnary(deadline.StartCall(ctx, start), info.FullMethod, request, err)
 	}
 	return i.finishUnary(info.FullMethod, start, response, err)

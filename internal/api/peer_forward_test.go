@@ -307,3 +307,54 @@ func TestLockIsNotForwardedAfterItsFirstStep(t *testing.T) {
 	require.Contains(t, forwarder.methods, pb.KV_Txn_FullMethodName)
 	require.NotContains(t, forwarder.methods, lockpb.Lock_Lock_FullMethodName)
 }
+
+// startBehindServer returns a serving member that is behind, and the member to which it forwards.
+func startBehindServer(t *testing.T) (behind, current *testServer, standby *relay.PeerForwarder) {
+	current = startTestServer(t, api.Config{})
+	behind, standby = startForwardingServer(t, current.client.Endpoints()[0])
+	behind.backend.updateStatus(func(member *status.Status) { member.IsServing, member.IsBehind = true, true })
+	return behind, current, standby
+}
+
+func TestMemberThatIsBehindForwardsOnlyPointCallsThatWouldWait(t *testing.T) {
+	behind, _, _ := startBehindServer(t)
+	_, err := behind.kv.Put(behind.ctx, &pb.PutRequest{Key: []byte("a")})
+	require.NoError(t, err)
+	require.Zero(t, behind.backend.executionCount.Load())
+	for request, expectedCount := range map[*pb.RangeRequest]int{
+		{Key: []byte("a")}:                        1,
+		{Key: []byte("a"), RangeEnd: []byte("b")}: 0,
+		{Key: []byte("a"), Serializable: true}:    0,
+	} {
+		response, err := behind.kv.Range(behind.ctx, request)
+		require.NoError(t, err)
+		require.Len(t, response.Kvs, expectedCount, "only the other member has the key: %v", request)
+	}
+}
+
+func TestMemberThatIsBehindExecutesWhatItCannotForward(t *testing.T) {
+	behind, _, standby := startBehindServer(t)
+	standby.Close()
+	_, err := behind.kv.Put(behind.ctx, &pb.PutRequest{Key: []byte("a")})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, behind.backend.executionCount.Load())
+}
+
+func TestMemberThatIsBehindDoesNotRepeatForwardedWriteWithUnknownOutcome(t *testing.T) {
+	behind, current, _ := startBehindServer(t)
+	current.backend.isLeaderUnreachable.Store(true)
+	_, err := behind.kv.Put(behind.ctx, &pb.PutRequest{Key: []byte("a")})
+	require.Error(t, err)
+	require.Zero(t, behind.backend.executionCount.Load())
+}
+
+func TestWatcherFromNowOnStartsAfterForwardedWrite(t *testing.T) {
+	behind, _, _ := startBehindServer(t)
+	put := &pb.PutRequest{Key: []byte("a")}
+	written, err := behind.kv.Put(behind.ctx, put)
+	require.NoError(t, err)
+	behind.backend.updateStatus(func(member *status.Status) { member.IsBehind = false })
+	behind.backend.catchUp.Store(new(func() { _, _ = behind.kv.Put(behind.ctx, put) }))
+	behind.openWatchStream(behind.ctx, t)
+	require.EqualValues(t, written.Header.Revision, behind.backend.GetStore().GetRevision())
+}

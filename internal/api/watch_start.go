@@ -11,15 +11,13 @@ import (
 	"github.com/voskar-cloud/revstore/internal/watch"
 )
 
-// addStartBarrier returns receiveRequest with a read barrier before each start revision that seems to be from a
-// replaced cluster. It can also be one of this cluster that this server has not reached.
+// addStartBarrier returns receiveRequest with a read barrier before each create request that needsStartBarrier.
 func (s *watchServer) addStartBarrier(
 	ctx context.Context, receiveRequest func() (*pb.WatchRequest, error),
 ) func() (*pb.WatchRequest, error) {
 	return func() (*pb.WatchRequest, error) {
 		request, err := receiveRequest()
-		startRevision := kv.Revision(request.GetCreateRequest().GetStartRevision())
-		if err != nil || !watch.IsFromReplacedCluster(startRevision, s.config.Backend.GetStore().GetRevision()) {
+		if err != nil || !s.needsStartBarrier(request.GetCreateRequest()) {
 			return request, err
 		}
 		if err := s.config.Backend.WaitForReadIndex(ctx); err != nil {
@@ -28,4 +26,15 @@ func (s *watchServer) addStartBarrier(
 		}
 		return request, nil
 	}
+}
+
+// needsStartBarrier is true for a start revision that seems to be from a replaced cluster, and can be one that this server
+// has not reached. It is also true for a watcher from now on, which must not receive a write that this member has
+// forwarded and acknowledged. request can be nil.
+func (s *watchServer) needsStartBarrier(request *pb.WatchCreateRequest) bool {
+	revision := s.config.Backend.GetStore().GetRevision()
+	if request != nil && request.StartRevision == 0 && s.config.Member != nil {
+		return int64(revision) < s.config.ReturnedRevisions.GetRevision()
+	}
+	return watch.IsFromReplacedCluster(kv.Revision(request.GetStartRevision()), revision)
 }

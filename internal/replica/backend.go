@@ -161,6 +161,7 @@ func (r *Replica) GetStatus() status.Status {
 		IsLearner:          member.IsLearner,
 		IsServing:          r.supervisor.isServing() && isMember && !current.IsStopped,
 
+		IsBehind:          current.Verdict.IsBehind(r.config.Clock.ReadMonotonic()),
 		SlowCause:         current.Verdict.Cause.String(),
 		ShedsClients:      current.Verdict.ShedsClients,
 		IsHashUnconfirmed: r.supervisor.divergence.isUnconfirmed.Load(),

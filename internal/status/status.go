@@ -64,6 +64,8 @@ type Status struct {
 	IsServing bool
 	// IsStarting is set until the member first serves, except while it has known no leader for several election timeouts.
 	IsStarting bool
+	// IsBehind reports that a majority of the voters has applied entries about 100 ms before this member.
+	IsBehind bool
 	// IsStalled reports that a write to the member's disk waits for space, so that it can propose nothing.
 	IsStalled bool
 	// IsBandwidthLimited reports that the member catches up only while it forwards no watches and lists.

@@ -17,10 +17,10 @@ const (
 	lagResolution = 16
 )
 
-// commitLag measures for how long a majority has known a commit index that this member lacks. The followers' reports do
+// commitLag measures for how long a majority has reported an index that this member lacks. The followers' reports do
 // not wait behind the log, so this shows a full link long before a round trip to the leader does.
 type commitLag struct {
-	// samples ascend in both fields, and are above this member's commit index.
+	// samples ascend in both fields, and are above this member's index.
 	samples []commitSample
 }
 
@@ -43,12 +43,12 @@ func (l *commitLag) updateLag(now time.Duration, ownIndex, majorityIndex uint64)
 	return lag
 }
 
-// getMajorityCommitIndex returns the highest commit index that a majority of the voters has reported, or zero.
-func (j *Judge) getMajorityCommitIndex() uint64 {
+// getMajorityIndex returns the highest index that a majority of the voters has reported, without this member, or zero.
+func (j *Judge) getMajorityIndex(getIndex func(*Report) uint64) uint64 {
 	indexes := make([]uint64, 0, membership.MaxVoterCount)
 	for _, id := range j.member.VoterIDs {
 		if found := j.findPeer(id); found != nil {
-			indexes = append(indexes, found.report.CommitIndex)
+			indexes = append(indexes, getIndex(&found.report))
 		}
 	}
 	if len(indexes) < j.getMajority() {

@@ -80,6 +80,8 @@ type Verdict struct {
 	ShedsClients bool
 	// Epoch rises when ShedsClients changes, and when another voter ceases to serve or becomes slow, or the reverse.
 	Epoch uint64
+	// BehindTime, unless it is zero, is the monotonic time from which IsBehind is true.
+	BehindTime time.Duration
 }
 
 // Judge is the state of one member. It is not safe for concurrent use.
@@ -92,6 +94,7 @@ type Judge struct {
 
 	pauses, syncs, applies, commitLags window
 	commitLag                          commitLag
+	applyLag                           applyLagState
 	slotEndTime                        time.Duration
 	// cpuSamples is a ring with the readings at the ends of the last slots, of which there have been endedSlotCount.
 	cpuSamples     [recentSlotCount]cpuSample
@@ -144,8 +147,10 @@ func (j *Judge) RecordTick(tick Tick) (isProbeDue bool) {
 		j.awaitedIndex, j.awaitedTime = tick.CommitIndex, tick.Now
 	}
 	j.applies.addSample(tick.Now - j.awaitedTime)
-	j.report.CommitIndex = tick.CommitIndex
-	lag := j.commitLag.updateLag(tick.Now, tick.CommitIndex, j.getMajorityCommitIndex())
+	j.report.CommitIndex, j.report.AppliedIndex = tick.CommitIndex, tick.AppliedIndex
+	j.updateBehindTime(tick.AppliedIndex)
+	majorityIndex := j.getMajorityIndex(func(report *Report) uint64 { return report.CommitIndex })
+	lag := j.commitLag.updateLag(tick.Now, tick.CommitIndex, majorityIndex)
 	j.commitLags.addSample(lag)
 	j.updateSuspicion(lag)
 	j.updateApplyPause(lag+tick.Now-j.awaitedTime, tick.HasRefusedCall)

@@ -184,10 +184,13 @@ func TestPathLatencyCoversRoundTripsOfWrite(t *testing.T) {
 
 func TestProbeLayout(t *testing.T) {
 	encoded := AppendProbe(nil, &Probe{Report: Report{IsCandidate: true}})
-	require.Len(t, encoded, 96)
+	require.Len(t, encoded, 104)
 	decoded, err := DecodeProbe(append(encoded, "a later field"...))
 	require.NoError(t, err)
 	require.True(t, decoded.IsCandidate)
+	withoutAppliedIndex, err := DecodeProbe(encoded[:96])
+	require.NoError(t, err)
+	require.Equal(t, decoded, withoutAppliedIndex)
 	_, err = DecodeProbe(encoded[:95])
 	require.Error(t, err)
 }

@@ -2,6 +2,7 @@ package outlier
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 )
 
@@ -69,6 +70,8 @@ type Report struct {
 	// campaign, and with IsCandidate this member is such a voter.
 	FindsLeaderSlow, SupportsTakeover, IsCandidate bool
 	CommitIndex                                    uint64
+	// AppliedIndex is zero in a probe of release cab6a331.
+	AppliedIndex uint64
 }
 
 // AppendProbe appends the encoding of probe to buffer.
@@ -77,9 +80,9 @@ func AppendProbe(buffer []byte, probe *Probe) []byte {
 	return buffer
 }
 
-// DecodeProbe ignores the bytes after the known fields.
+// DecodeProbe ignores the bytes after the known fields. Report.AppliedIndex is optional.
 func DecodeProbe(data []byte) (*Probe, error) {
 	probe := new(Probe)
-	_, err := binary.Decode(data, binary.LittleEndian, probe)
+	_, err := binary.Decode(binary.LittleEndian.AppendUint64(slices.Clip(data), 0), binary.LittleEndian, probe)
 	return probe, err
 }
