@@ -10,7 +10,7 @@
 // complete new one. The staging directory can be removed whenever Recover has run and no Fetch is in progress; that
 // only loses progress.
 //
-// Fetch transfers several files at once. With a local source, it starts no goroutine and reads no clock.
+// Fetch transfers several files at once, from several members. With a local source, it starts no goroutine and reads no clock.
 //
 // The formats are described in docs/formats/snapshot.md.
 package snapshot

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -9,7 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
+	"sync/atomic"
 
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/vfs"
@@ -36,6 +37,12 @@ func (e *SpaceError) Error() string {
 type FetchRequest struct {
 	FS     vfs.FS
 	Source Source
+	// Helpers are other members, from which the files that they share with Source are fetched at the same time.
+	Helpers []Source
+	// MaxBytes, unless it is zero, ends the Fetch with a PartialError if much more than that is missing.
+	MaxBytes int64
+	// ReportMetadata, if not nil, receives the metadata of the snapshot before its files are transferred.
+	ReportMetadata func(metadata []byte)
 	// MinIndex is the lowest acceptable log index of the snapshot.
 	MinIndex         uint64
 	StagingDirectory string
@@ -52,7 +59,11 @@ type part struct {
 	id          string
 	syncedBytes int64
 	exists      bool
+	// isTaken is set by the worker that completes the part, and that may change the fields above.
+	isTaken atomic.Bool
 }
+
+func (p *part) getMissingBytes() int64 { return p.SizeBytes - p.syncedBytes }
 
 func (p *part) formatName() string { return fmt.Sprintf("%s.%d", p.id, p.syncedBytes) }
 
@@ -71,6 +82,9 @@ func Fetch(ctx context.Context, request FetchRequest) (metadata []byte, err erro
 	}
 	defer session.Close()
 	manifest := session.GetManifest()
+	if request.ReportMetadata != nil {
+		request.ReportMetadata(manifest.Metadata)
+	}
 	f := fetcher{FetchRequest: request, parts: listParts(manifest.Files)}
 	f.writeBacks = make(chan struct{}, maxWriteBackCount)
 	if err := f.fetchParts(ctx, session); err != nil {
@@ -92,6 +106,17 @@ func listParts(files []File) []*part {
 	return parts
 }
 
+// indexByPartID omits the files without a digest, which are equal to no other member's.
+func indexByPartID(files []File) map[string]File {
+	filesByID := map[string]File{}
+	for _, p := range listParts(files) {
+		if p.Digest != "" {
+			filesByID[p.id] = p.File
+		}
+	}
+	return filesByID
+}
+
 func (f *fetcher) getPath(p *part) string {
 	return filepath.Join(f.StagingDirectory, partsName, p.formatName())
 }
@@ -100,20 +125,16 @@ func (f *fetcher) fetchParts(ctx context.Context, session Session) error {
 	if err := f.adoptStagedParts(); err != nil {
 		return err
 	}
-	localFiles := map[string]File{}
+	var localFiles map[string]File
 	if f.Local != nil {
-		for _, local := range listParts(buildManifest(f.Local).Files) {
-			if local.Digest != "" {
-				localFiles[local.id] = local.File
-			}
-		}
+		localFiles = indexByPartID(buildManifest(f.Local).Files)
 	}
 	var missingBytes int64
 	for _, p := range f.parts {
 		if local, found := localFiles[p.id]; found && !p.exists {
 			f.linkLiveFile(p, local.Name)
 		}
-		missingBytes += p.SizeBytes - p.syncedBytes
+		missingBytes += p.getMissingBytes()
 	}
 	freeBytes, err := f.FS.GetFreeBytes(f.StagingDirectory)
 	if err != nil {
@@ -123,36 +144,14 @@ func (f *fetcher) fetchParts(ctx context.Context, session Session) error {
 		return errors.Join(&SpaceError{FreeBytes: freeBytes, RequiredBytes: requiredBytes},
 			f.FS.SyncDirectory(filepath.Join(f.StagingDirectory, partsName)))
 	}
-	if err := f.completeParts(ctx, session); err != nil {
+	if f.MaxBytes > 0 && missingBytes/2 > f.MaxBytes {
+		selected := selectNewestParts(f.parts, max(f.MaxBytes, missingBytes/maxPartialFetchCount))
+		return cmp.Or[error](f.completeParts(ctx, selected, session), &PartialError{MissingBytes: missingBytes})
+	}
+	if err := f.completeParts(ctx, f.parts, session); err != nil {
 		return err
 	}
 	return f.assembleParts()
-}
-
-// completeParts transfers what is missing, and returns the first error. The caller is one of the workers.
-func (f *fetcher) completeParts(ctx context.Context, session Session) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	pendingParts := make(chan *part, len(f.parts))
-	for _, p := range f.parts {
-		pendingParts <- p
-	}
-	close(pendingParts)
-	runWorker := func() {
-		for p := range pendingParts {
-			if err := f.completePart(ctx, p, session); err != nil {
-				cancel(fmt.Errorf("file %s at offset %d: %w", p.Name, p.syncedBytes, err))
-				return
-			}
-		}
-	}
-	var workers sync.WaitGroup
-	for range session.GetConcurrency() - 1 {
-		workers.Go(runWorker)
-	}
-	runWorker()
-	workers.Wait()
-	return context.Cause(ctx)
 }
 
 // adoptStagedParts keeps what earlier attempts fetched of this snapshot's files, and removes everything else.
@@ -212,10 +211,9 @@ func (f *fetcher) getFileSize(path string) (int64, error) {
 
 // linkLiveFile leaves the part to be transferred if the engine has removed or extended the file since its checkpoint.
 func (f *fetcher) linkLiveFile(p *part, liveName string) {
-	livePath, linked := filepath.Join(f.LiveDirectory, liveName), *p
-	linked.syncedBytes, linked.exists = p.SizeBytes, true
-	if sizeBytes, err := f.getFileSize(livePath); err == nil && sizeBytes == p.SizeBytes && f.FS.Link(livePath, f.getPath(&linked)) == nil {
-		*p = linked
+	livePath, linked := filepath.Join(f.LiveDirectory, liveName), &part{id: p.id, syncedBytes: p.SizeBytes}
+	if sizeBytes, err := f.getFileSize(livePath); err == nil && sizeBytes == p.SizeBytes && f.FS.Link(livePath, f.getPath(linked)) == nil {
+		p.syncedBytes, p.exists = p.SizeBytes, true
 	}
 }
 
@@ -228,6 +226,7 @@ func (f *fetcher) completePart(ctx context.Context, p *part, session Session) er
 	if err != nil {
 		return err
 	}
+	p.exists = true
 	if p.syncedBytes < p.SizeBytes {
 		err = f.receiveContent(ctx, p, file, session)
 	}
@@ -250,9 +249,11 @@ func (f *fetcher) receiveContent(ctx context.Context, p *part, file vfs.File, se
 	if err := file.Sync(); err != nil {
 		return errors.Join(readErr, err)
 	}
-	previousPath := f.getPath(p)
+	if err := f.FS.Rename(f.getPath(p), f.getPath(&part{id: p.id, syncedBytes: offset})); err != nil {
+		return errors.Join(readErr, err)
+	}
 	p.syncedBytes = offset
-	return errors.Join(readErr, f.FS.Rename(previousPath, f.getPath(p)))
+	return readErr
 }
 
 func (f *fetcher) writeChunk(file vfs.File, chunk []byte, offset int64) error {
