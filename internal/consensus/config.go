@@ -72,6 +72,8 @@ type Config struct {
 	RetainedLogBytes int64
 	// MinSharedBytes is the size from which a forward is also sent to the other followers. Zero selects the default.
 	MinSharedBytes int
+	// LargeBacklogBytes is the backlog from which a follower pulls entries from several members. Zero selects the default.
+	LargeBacklogBytes int64
 	// Memory and Admission bound the pending proposals.
 	Memory    membudget.Budget
 	Admission *admission.Controller

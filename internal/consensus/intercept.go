@@ -37,7 +37,9 @@ func (n *Node) handleRaftMessage(from uint64, raftMessage *raftpb.Message) {
 	}
 	isAdmitted := false
 	switch messageType {
-	case raftpb.MsgApp, raftpb.MsgReadIndexResp:
+	case raftpb.MsgApp:
+		isAdmitted = !n.tryQueueAppend(raftMessage)
+	case raftpb.MsgReadIndexResp:
 		isAdmitted = true
 	case raftpb.MsgHeartbeat:
 		if stall := n.getLogStall(); stall > 0 {
@@ -61,6 +63,18 @@ func (n *Node) handleRaftMessage(from uint64, raftMessage *raftpb.Message) {
 	}
 	if isAdmitted {
 		n.stepRaft(raftMessage)
+	}
+}
+
+// handleQueuedAppend passes an append to Raft that has waited for its entries, or for those of an earlier one.
+//
+// Invariant: the append is one that the leader could have sent, because logs that share its last entry share the others,
+// and it passes the checks of one that the network has delayed.
+func (n *Node) handleQueuedAppend(request *raftpb.Message) {
+	request.Context = nil
+	if n.mergeIncarnations(request.GetFrom(), getIncarnations(request)) &&
+		(request.GetTerm() == n.applied.Term || n.checkCommittedPrefix(request)) {
+		n.stepRaft(request)
 	}
 }
 
@@ -256,8 +270,14 @@ func (n *Node) divertAcknowledgement(id, index uint64) bool {
 		n.raft.ReportUnreachable(id)
 		streams[id] = catchup.NewStream(sentIndex, tracker.NewInflights(maxInflightMessages, maxInflightBytes), n.config.ElectionTimeout)
 	}
+	if !streams[id].SendsReferences() && n.shouldStartReferences(id, index) {
+		streams[id].StartReferences(tracker.NewInflights(maxInflightMessages, n.getReferenceWindowBytes()))
+	}
 	messageCount := 0
 	streams[id].HandleAcknowledgement(n.now, index, func(previousIndex uint64) (uint64, uint64) {
+		if streams[id].SendsReferences() {
+			return n.sendReference(id, previousIndex)
+		}
 		messageCount++
 		return n.sendCommittedEntries(id, previousIndex, messageCount > maxInlineAppendCount)
 	})
@@ -284,18 +304,41 @@ func (n *Node) sendCommittedEntries(id, previousIndex uint64, isDeferred bool) (
 	return queued.lastIndex, uncachedBytes + uint64(proto.Size(&raftpb.Message{Entries: entries}))
 }
 
+// sendReference is sendCommittedEntries for a follower that pulls the entries itself.
+func (n *Node) sendReference(id, previousIndex uint64) (lastIndex, sizeBytes uint64) {
+	maxBytes := uint64(n.config.LargeBacklogBytes / referenceDivisor)
+	entries, uncachedBytes, err := n.config.Log.GetCachedEntries(previousIndex+1, n.getStableCommitIndex()+1, maxBytes)
+	last := logentry.Position{Index: previousIndex + uint64(len(entries))}
+	request := n.forgeAppend(id, previousIndex)
+	if err != nil || len(entries) == 0 || request == nil {
+		return 0, 0
+	}
+	last.Term, _ = n.config.Log.Term(last.Index) // After a concurrent truncation, no member finds this position.
+	request.Context = encodeReference(last)
+	n.sendRaft(request)
+	n.metrics.catchUpEntries.Add(float64(len(entries)))
+	return last.Index, uncachedBytes + uint64(proto.Size(&raftpb.Message{Entries: entries}))
+}
+
 // sendForgedAppend sends entries that sendCommittedEntries has selected in this term.
 func (n *Node) sendForgedAppend(id, previousIndex uint64, entries []*raftpb.Entry) {
+	if request := n.forgeAppend(id, previousIndex); request != nil {
+		request.Entries = entries
+		n.sendRaft(request)
+		n.metrics.catchUpEntries.Add(float64(len(entries)))
+	}
+}
+
+// forgeAppend returns an append without entries, or nil if the log no longer reaches previousIndex.
+func (n *Node) forgeAppend(id, previousIndex uint64) *raftpb.Message {
 	previousTerm, err := n.config.Log.Term(previousIndex)
 	if err != nil {
-		return
+		return nil
 	}
-	raftMessage := &raftpb.Message{
+	return &raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: &n.id, To: &id, Term: new(n.term),
-		Index: &previousIndex, LogTerm: &previousTerm, Entries: entries, Commit: new(n.commitIndex),
+		Index: &previousIndex, LogTerm: &previousTerm, Commit: new(n.commitIndex),
 	}
-	n.sendRaft(raftMessage)
-	n.metrics.catchUpEntries.Add(float64(len(entries)))
 }
 
 // routeMessages distributes the messages of a Ready. It drops MsgSnap, for which tickLeader calls requestSnapshotFetch,

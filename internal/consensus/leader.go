@@ -107,7 +107,8 @@ func (n *Node) tryFinishCatchUp(id, index uint64) (isFinished bool) {
 	lead := n.leadership
 	stream := lead.catchUps[id]
 	// A distant or slowly syncing follower always trails by many entries.
-	if stream != nil && stream.IsFinishedBy(index) && !lead.hasUnreadAppend(id) && !n.config.Log.IsOnlyOnDisk(index+1) {
+	if stream != nil && stream.IsFinishedBy(index) && !lead.hasUnreadAppend(id) && !n.config.Log.IsOnlyOnDisk(index+1) &&
+		(!stream.SendsReferences() || index >= n.config.Log.GetRetentionIndex(maxInflightBytes)) {
 		lead.streamedIndexes[id] = stream.GetSentIndex()
 	} else if n.isBacklogLarge(index) {
 		return false

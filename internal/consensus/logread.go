@@ -19,6 +19,8 @@ type logReadState struct {
 	// isBusy reports that stepLogRead is reading, since busySince.
 	isBusy    bool
 	busySince time.Duration
+	// requests wait for stepEntryRequest, including the one in progress.
+	requests []entryRequest
 }
 
 // unreadAppend carries the committed entries after previousIndex, up to and including lastIndex, to followerID.
@@ -67,16 +69,17 @@ func (l *leadership) hasUnreadAppend(id uint64) bool {
 	return slices.ContainsFunc(l.unreadAppends, func(queued unreadAppend) bool { return queued.followerID == id })
 }
 
-// stepLogRead reads and sends the first queued append, and reports whether there was one.
+// stepLogRead reads and sends the first queued append, or else answers a request for entries. It reports whether there
+// was either.
 func (n *Node) stepLogRead() bool {
 	n.mutex.Lock()
 	lead := n.leadership
 	if n.failure != nil || lead == nil || len(lead.unreadAppends) == 0 {
 		n.mutex.Unlock()
-		return false
+		return n.stepEntryRequest()
 	}
 	queued := lead.unreadAppends[0]
-	n.logRead = logReadState{isBusy: true, busySince: n.config.Clock.ReadMonotonic()}
+	n.logRead.isBusy, n.logRead.busySince = true, n.config.Clock.ReadMonotonic()
 	n.mutex.Unlock()
 
 	entries, err := n.config.Log.Entries(queued.previousIndex+1, queued.lastIndex+1, maxCatchUpMessageBytes)

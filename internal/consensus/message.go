@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/consensus/absence"
+	"github.com/voskar-cloud/revstore/internal/consensus/catchup"
 	"github.com/voskar-cloud/revstore/internal/consensus/dissemination"
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/consensus/outlier"
@@ -37,6 +38,8 @@ const (
 	// messageSharedForward is a forward that names the other receivers of its records, which get messageRecords.
 	messageSharedForward messageKind = 7
 	messageRecords       messageKind = 8
+	// messagePulledEntries answers control.EntryRequest.
+	messagePulledEntries messageKind = 9
 )
 
 // message is a decoded peer message. Only the fields that belong to its kind are set.
@@ -45,6 +48,7 @@ type message struct {
 	// unixNanos is the sender's wall clock.
 	unixNanos int64
 	raft      *raftpb.Message
+	pulled    *raftpb.Message
 	partial   dissemination.Partial
 	// forward has only its Records in messageRecords.
 	forward     proposal.Forward
@@ -70,6 +74,10 @@ type control struct {
 	ReceivingTerm uint64 `json:"receivingTerm,omitempty"`
 	// IsInstalling reports that the sender is installing a snapshot, and needs the entries after it.
 	IsInstalling bool `json:"isInstalling,omitempty"`
+	// EntryRequest asks for entries that the leader has named in a reference.
+	EntryRequest *catchup.Range `json:"entryRequest,omitempty"`
+	// FetchedIndex is the index of the checkpoint that the sender is fetching. It needs no entry up to that.
+	FetchedIndex uint64 `json:"fetchedIndex,omitempty"`
 	// FirstNeededIndex is the lowest index that a follower of the sender has yet to receive.
 	FirstNeededIndex uint64 `json:"firstNeededIndex,omitempty"`
 	// Silences holds the time since the last message of each voter that the sender does not hear.
@@ -112,6 +120,9 @@ func decodeMessage(data []byte) (message, error) {
 		err = proto.Unmarshal(body, decoded.raft)
 	case messagePartialAppend:
 		decoded.raft, decoded.partial, err = dissemination.DecodePartial(body)
+	case messagePulledEntries:
+		decoded.pulled = new(raftpb.Message)
+		err = proto.Unmarshal(body, decoded.pulled)
 	case messageForward, messageSharedForward:
 		decoded.forward, decoded.receiverIDs, err = decodeForward(body, decoded.kind == messageSharedForward)
 	case messageRecords:

@@ -13,7 +13,7 @@ type metrics struct {
 	syncSeconds, proposalSeconds, checkpointSeconds    prometheus.Histogram
 	failedProposals, leaderChanges, installedSnapshots prometheus.Counter
 	catchUpEntries, droppedAppends, preparedCommands   prometheus.Counter
-	previewedResults                                   prometheus.Counter
+	previewedResults, pulledEntries                    prometheus.Counter
 	hasLeader, isLeader, isLearner, isTrusted          prometheus.Gauge
 	commitIndex, appliedIndex, pendingProposals        prometheus.Gauge
 	isOverloaded                                       prometheus.Gauge
@@ -61,6 +61,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		failedProposals:    newCounter("etcd_server_proposals_failed_total", "Proposals that were refused or timed out."),
 		preparedCommands:   newCounter("revstore_prepared_commands_total", "Commands that were prepared before the serial apply step."),
 		catchUpEntries:     newCounter("revstore_catch_up_entries_total", "Entries that were sent to followers far behind."),
+		pulledEntries:      newCounter("revstore_pulled_entries_total", "Entries that waited for a pull from other members while this one was far behind."),
 		previewedResults:   newCounter("revstore_renewals_before_apply_total", "Renewals that were answered while earlier entries waited for apply."),
 		droppedAppends:     newCounter("revstore_dropped_appends_total", "Appends that were dropped because an earlier one could not be sent or restored."),
 		omittedBytes:       newCounter("revstore_omitted_record_bytes_total", "Bytes of entries that were not sent to followers that had them."),

@@ -43,6 +43,8 @@ type Node struct {
 	omitsRecords, sharesRecords atomic.Bool
 	// overlapsSyncs is set by SetOverlapsSyncs.
 	overlapsSyncs atomic.Bool
+	// sendsReferences is set by SetSendsReferences.
+	sendsReferences atomic.Bool
 	// forgottenMembers is the result of Config.ListForgottenMembers at an unverified start.
 	forgottenMembers []string
 	// proposerID identifies this process in records and read requests.
@@ -103,6 +105,7 @@ type Node struct {
 	checkpoints  checkpointState
 	pins         logPins
 	fetch        fetchState
+	pull         pullState
 	ticks        tickState
 	checked      checkedState
 	// lookahead is nil unless apply has delayed an urgent proposal since it was last current.
@@ -123,6 +126,7 @@ func (s signal) notify() {
 
 // New returns a Node that continues from config.State and config.Log.
 func New(config Config) (*Node, error) {
+	config.LargeBacklogBytes = cmp.Or(config.LargeBacklogBytes, DefaultLargeBacklogBytes)
 	config.MinSharedBytes = cmp.Or(config.MinSharedBytes, defaultMinSharedBytes)
 	n := &Node{
 		id:                config.MemberID,
@@ -139,7 +143,7 @@ func New(config Config) (*Node, error) {
 		logReadSignal:     make(signal, 1),
 		lookaheadSignal:   make(signal, 1),
 		tickSignal:        make(signal, 1),
-		pins:              logPins{installationExpiries: map[uint64]time.Duration{}},
+		pins:              logPins{installationExpiries: map[uint64]time.Duration{}, fetchedIndexes: map[uint64]uint64{}},
 		stopped:           make(chan struct{}),
 		now:               config.Clock.ReadMonotonic(),
 	}
@@ -280,6 +284,10 @@ func (n *Node) handleMessage(from uint64, received *message) {
 		n.acceptForward(received.forward)
 	case received.kind == messageRecords:
 		n.addRecords(from, received.forward.Records)
+	case received.kind == messagePulledEntries:
+		n.handlePulledEntries(from, received.pulled)
+	case received.control.EntryRequest != nil:
+		n.queueEntryRequest(from, *received.control.EntryRequest)
 	case received.control.IsSubscribing:
 		n.dissemination.subscriptions.AddSubscriber(n.now, from)
 	case received.control.MissingRecords != nil && n.leadership != nil:
@@ -297,6 +305,8 @@ func (n *Node) handleMessage(from uint64, received *message) {
 		n.recordAppendProgress(from)
 	case received.control.IsInstalling:
 		n.pins.installationExpiries[from] = n.now + pinTimeout
+	case received.control.FetchedIndex > 0:
+		n.pins.fetchedIndexes[from] = received.control.FetchedIndex
 	case received.control.FirstNeededIndex > 0 && from == n.leaderID:
 		n.pins.announcedIndex, n.pins.announcedExpiry = received.control.FirstNeededIndex-1, n.now+pinTimeout
 	case received.control.Silences != nil:

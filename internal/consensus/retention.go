@@ -10,7 +10,7 @@ const (
 	// catching up, and pinTimeout the follower's silence after which it no longer is.
 	maxPinnedLogFactor = 32
 	pinTimeout         = 10 * time.Second
-	// installationNoticeInterval is the period of control.IsInstalling.
+	// installationNoticeInterval is the period of control.IsInstalling and control.FetchedIndex.
 	installationNoticeInterval = time.Second
 	// noPinnedIndex pins no entry, and leaves room for the addition in announceNeededIndex.
 	noPinnedIndex = math.MaxUint64 - 1
@@ -25,8 +25,16 @@ type logPins struct {
 	// installationExpiries holds the time until which each member counts as installing a snapshot, during which it answers
 	// no heartbeat.
 	installationExpiries map[uint64]time.Duration
-	// nextNoticeTime is the earliest time of this member's next control.IsInstalling.
+	// fetchedIndexes holds the last control.FetchedIndex of each member.
+	fetchedIndexes map[uint64]uint64
+	// nextNoticeTime is the earliest time of this member's next control.IsInstalling or control.FetchedIndex.
 	nextNoticeTime time.Duration
+}
+
+// FetchStateReporter is a StateMachine whose FetchSnapshot can move on to newer checkpoints.
+type FetchStateReporter interface {
+	// GetFetchedState returns the consensus state of the checkpoint in transfer, or nil. It must not block.
+	GetFetchedState() []byte
 }
 
 // SetMaxLogBytes limits the entries that are kept for other members to the newest maxBytes.
@@ -64,7 +72,11 @@ func (n *Node) getPinnedIndex() uint64 {
 	}
 	for _, member := range n.applied.Membership.Members {
 		if n.leadership.followers.IsActive(member.ID, n.now, pinTimeout) || n.now < n.pins.installationExpiries[member.ID] {
-			index = min(index, n.getNeededIndex(member.ID))
+			neededIndex := n.getNeededIndex(member.ID)
+			if n.isReceivingSnapshot(member) {
+				neededIndex = max(neededIndex, n.pins.fetchedIndexes[member.ID])
+			}
+			index = min(index, neededIndex)
 		}
 	}
 	return index
@@ -87,5 +99,18 @@ func (n *Node) announceInstallation() {
 	if n.fetch.staged != nil && n.now >= n.pins.nextNoticeTime {
 		n.pins.nextNoticeTime = n.now + installationNoticeInterval
 		n.broadcastControl(control{IsInstalling: true})
+	}
+}
+
+// announceFetchedIndex runs during a transfer. The log of every member would otherwise grow for as long as that lasts, and a
+// log that grows writes each byte twice.
+func (n *Node) announceFetchedIndex() {
+	reporter, isReporter := n.config.StateMachine.(FetchStateReporter)
+	if !isReporter || n.now < n.pins.nextNoticeTime {
+		return
+	}
+	if state, err := decodeState(reporter.GetFetchedState()); err == nil && state.Index > n.fetch.minIndex {
+		n.pins.nextNoticeTime = n.now + installationNoticeInterval
+		n.broadcastControl(control{FetchedIndex: state.Index})
 	}
 }

@@ -51,6 +51,7 @@ type fetchState struct {
 }
 
 func (n *Node) tickFetch() {
+	n.sendEntryRequests()
 	if n.fetch.minIndex != 0 {
 		n.fetchSignal.notify()
 	}
@@ -58,6 +59,7 @@ func (n *Node) tickFetch() {
 		n.fetch.cancelAttempt(errFetchStalled)
 	} else if n.fetch.cancelAttempt != nil {
 		n.tickSourceRate()
+		n.announceFetchedIndex()
 	}
 }
 
@@ -187,7 +189,7 @@ func (n *Node) installSnapshot(state State) bool {
 	return n.update(func() {
 		n.logger.Info("installed a snapshot", "index", state.Index, "source", types.ID(n.fetch.sourceID).String())
 		n.metrics.installedSnapshots.Inc()
-		n.fetch = fetchState{}
+		n.fetch, n.pull = fetchState{}, pullState{}
 		n.proposals.HandleSnapshot()
 		n.startRaft(state, loaded)
 		n.election.HandleSnapshot(n.now)

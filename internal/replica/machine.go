@@ -1,9 +1,7 @@
 package replica
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -24,11 +22,6 @@ const (
 	maxHashSampleCount = 8
 	// stagingRetention is the time for which the files of an interrupted transfer are kept for its resumption.
 	stagingRetention = time.Minute
-	// A transfer that took minRefetchAge is repeated once: copying the files that the source wrote meanwhile is much
-	// faster than applying their log entries.
-	minRefetchAge = 3 * time.Second
-	// shortageReportDuration is the time for which a snapshot that did not fit the disk is reported as a problem.
-	shortageReportDuration = 5 * time.Second
 )
 
 // hashSample is the state hash just before the entry at Index.
@@ -43,6 +36,8 @@ type machine struct {
 	directory directory
 	store     *mvcc.Store
 	hasLeader func() bool
+	// listFollowerIDs returns the other members that run, except for the leader.
+	listFollowerIDs func() []uint64
 	// isStateDropped reports that the last run has ended with dropState.
 	isStateDropped bool
 	// lastElapsed is the elapsed time of the last batch, or negative if none was applied since the state was loaded.
@@ -61,6 +56,8 @@ type machine struct {
 	stagingMutex  sync.Mutex
 	stagingExpiry time.Duration
 	fetchStall    snapshot.StallMeter
+	// fetchedMetadata belongs to the checkpoint that FetchSnapshot is transferring, and is otherwise nil.
+	fetchedMetadata atomic.Pointer[[]byte]
 	// shortageExpiry is the monotonic time until which hasSnapshotShortage is true.
 	shortageExpiry atomic.Int64
 }
@@ -254,70 +251,6 @@ func (m *machine) acquireSnapshot() (storage.Snapshot, error) {
 		return nil, errors.New("acquire snapshot: the storage engine is closed")
 	}
 	return m.engine.AcquireSnapshot()
-}
-
-func (m *machine) FetchSnapshot(ctx context.Context, sourceID, minIndex uint64) ([]byte, error) {
-	m.stagingMutex.Lock()
-	defer m.stagingMutex.Unlock()
-	defer func() { m.stagingExpiry = m.config.Clock.ReadMonotonic() + stagingRetention }()
-	ctx = snapshot.WithStallMeter(ctx, &m.fetchStall)
-	request := snapshot.FetchRequest{
-		FS:               m.directory.fileSystem,
-		Source:           m.config.GetSnapshotSource(sourceID),
-		MinIndex:         minIndex,
-		StagingDirectory: m.directory.getStagingPath(),
-		LiveDirectory:    m.directory.getEnginePath(),
-	}
-	// An engine without a checkpoint has no files to reuse.
-	if local, err := m.acquireSnapshot(); err == nil {
-		defer local.Release()
-		request.Local = local
-	}
-	startTime := m.config.Clock.ReadMonotonic()
-	encoded, err := snapshot.Fetch(ctx, request)
-	if err == nil && m.config.Clock.ReadMonotonic()-startTime >= minRefetchAge {
-		encoded, err = snapshot.Fetch(ctx, request)
-	}
-	if shortage, ok := errors.AsType[*snapshot.SpaceError](err); ok {
-		err = errors.Join(m.handleShortage(shortage, request.Local != nil), err)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("fetch snapshot: %w", err)
-	}
-	metadata, err := decodeMetadata(encoded)
-	return metadata.ConsensusState, err
-}
-
-var _ consensus.FetchStallReporter = (*machine)(nil)
-
-func (m *machine) GetFetchStall() time.Duration { return m.fetchStall.GetStall() }
-
-var _ consensus.FetchRateReporter = (*machine)(nil)
-
-func (m *machine) GetFetchProgress() (int64, time.Duration) { return m.fetchStall.GetProgress() }
-
-// handleShortage frees the space that a snapshot lacks, from the damaged data first. It returns ErrStateBlocksSnapshot if
-// the engine's files must be removed.
-func (m *machine) handleShortage(shortage *snapshot.SpaceError, hasState bool) error {
-	missingBytes := shortage.RequiredBytes - shortage.FreeBytes
-	var stateBytes int64
-	if hasState {
-		stateBytes = m.getStats().DiskBytes
-	}
-	isReleased, err := m.directory.releaseQuarantine(missingBytes, missingBytes-stateBytes)
-	switch {
-	case isReleased:
-		m.config.Logger.Warn("removing damaged data, because the snapshot that replaces it needs the space", "missingBytes", missingBytes)
-	case stateBytes >= missingBytes:
-		return consensus.ErrStateBlocksSnapshot
-	default:
-		m.shortageExpiry.Store(int64(m.config.Clock.ReadMonotonic() + shortageReportDuration))
-	}
-	return err
-}
-
-func (m *machine) hasSnapshotShortage() bool {
-	return m.config.Clock.ReadMonotonic() < time.Duration(m.shortageExpiry.Load())
 }
 
 func (m *machine) InstallSnapshot(isProvisional bool) error {

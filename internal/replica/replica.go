@@ -95,6 +95,7 @@ type Config struct {
 	ElectionTimeout   time.Duration
 	RetainedLogBytes  int64
 	MinSharedBytes    int
+	LargeBacklogBytes int64
 	LogSegmentBytes   int64
 	Memory            membudget.Budget
 	Admission         *admission.Controller
@@ -123,6 +124,7 @@ func Open(config Config) (*Replica, error) {
 	config.HeartbeatInterval = cmp.Or(config.HeartbeatInterval, DefaultHeartbeatInterval)
 	config.ElectionTimeout = cmp.Or(config.ElectionTimeout, DefaultElectionTimeout)
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
+	config.LargeBacklogBytes = cmp.Or(config.LargeBacklogBytes, consensus.DefaultLargeBacklogBytes)
 	config.Watch.RecentBytes = cmp.Or(config.Watch.RecentBytes, config.Memory.GetBytes(membudget.RecentEvents))
 	config.Watch.ReplayBytes = cmp.Or(config.Watch.ReplayBytes, config.Memory.GetBytes(membudget.ReplayedEvents))
 	if config.Admission == nil {
@@ -180,6 +182,7 @@ func (r *Replica) open() (err error) {
 			r.directory.getPath(storageName), r.config.ClusterID)
 	}
 	r.machine.hasLeader = func() bool { return r.node.GetStatus().LeaderID != 0 }
+	r.machine.listFollowerIDs = r.listFollowerIDs
 	options := wal.Options{Clock: r.config.Clock, SegmentBytes: r.config.LogSegmentBytes, CacheBytes: int64(r.config.Memory.GetBytes(membudget.LogCache))}
 	options.PreallocationFS, options.RetryWhileFull = r.config.FS, r.fileSystem.retryWhileFull
 	options.RecordLocation, options.OriginPath = r.config.RecordLocation, r.directory.getPath("log-origin")
@@ -224,6 +227,7 @@ func (r *Replica) open() (err error) {
 		KeepsClients:      r.config.KeepsClients,
 		ReadCPUTime:       r.config.ReadCPUTime,
 		RetainedLogBytes:  r.config.RetainedLogBytes,
+		LargeBacklogBytes: r.config.LargeBacklogBytes,
 		MinSharedBytes:    r.config.MinSharedBytes,
 		Memory:            r.config.Memory,
 		Admission:         r.config.Admission,

@@ -51,6 +51,7 @@ type Result struct {
 // members' logs.
 func Run(seed uint64, trace io.Writer) (Result, error) {
 	c := newCluster(seed, trace)
+	c.largeBacklogBytes = []int64{0, 64, 0, 512, 4096}[seed%5]
 	c.windowCount = windowCounts[seed%uint64(len(windowCounts))]
 	c.assumesNoSnapshots = seed%noSnapshotsSeedInterval == noSnapshotsSeedInterval-1
 	c.hasPriorities = seed%prioritySeedInterval == 1
@@ -103,6 +104,8 @@ type settings struct {
 	windowCount                 int
 	// minSharedBytes is that field of consensus.Config.
 	minSharedBytes int
+	// largeBacklogBytes is another. Scripted scenarios keep its default.
+	largeBacklogBytes int64
 	// assumesNoSnapshots sets that option on all members, and leaves out the faults that it excludes.
 	assumesNoSnapshots bool
 	hasPriorities      bool

@@ -215,7 +215,8 @@ func (p *process) buildConfig(identity *bootstrap.Identity, directory string) re
 			return &observedEngine{Engine: engine, process: p}, nil
 		},
 		RetainedLogBytes: c.retainedLogBytes, LogSegmentBytes: c.logSegmentBytes, MinSharedBytes: c.minSharedBytes,
-		LeaderPriority: m.leaderPriority, KeepsClients: m.keepsClients,
+		LargeBacklogBytes: c.largeBacklogBytes,
+		LeaderPriority:    m.leaderPriority, KeepsClients: m.keepsClients,
 		Admission: watchConfig.Admission,
 		Watch:     watchConfig,
 		Random:    rand.New(rand.NewPCG(c.random.Uint64(), 0)),

@@ -77,6 +77,9 @@ func (p *process) Send(to uint64, prefix []byte, payloads ...[]byte) bool {
 	if n.emptiesProbes && target.member.isLost {
 		message = removeProbeEntries(message, target.lastStatus.CommitIndex)
 	}
+	if message[0] == pulledEntriesKind {
+		c.counts["answer with pulled entries"]++
+	}
 	n.applyConditions(route, message)
 	from, discardCount := p.raftID, n.discardCounts[route]
 	deliver := func(receiver *process) {

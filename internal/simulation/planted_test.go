@@ -302,7 +302,7 @@ var scriptedBugs = []plantedBug{
 		{"replica/startup.go", "if lag <= maxServingLag ||", "if true ||"},
 	}, "serves after 0 read barriers"},
 	{"OnlyLongSnapshotTransferIsRepeatedOnce", []edit{
-		{"replica/machine.go", ">= minRefetchAge", ">= minRefetchAge && false"},
+		{"replica/fetch.go", ">= minRefetchAge", ">= minRefetchAge && false"},
 	}, "until a snapshot transfer starts"},
 	{"ReturnToOriginalMachine", []edit{ignoreIncarnations}, "lacks a committed write"},
 	{"ReturnToOriginalMachineAfterFence", []edit{

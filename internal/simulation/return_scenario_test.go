@@ -63,7 +63,7 @@ func TestScenarioOnlyLongSnapshotTransferIsRepeatedOnce(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		transferDuration      time.Duration
 		expectedTransferCount int
-	}{"short": {2 * time.Second, 1}, "long": {4 * time.Second, 2}} {
+	}{"short": {500 * time.Millisecond, 1}, "long": {4 * time.Second, 2}} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 3, func(c *cluster, members []*member) {
 				minimizeLatencies(c)

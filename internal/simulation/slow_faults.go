@@ -14,7 +14,7 @@ const (
 	// partInterval separates the reads of a message that is still arriving.
 	partInterval = 50 * time.Millisecond
 	// These are specified in docs/formats/consensus.md.
-	raftKind, partialAppendKind, headerBytes = 1, 6, 9
+	raftKind, partialAppendKind, pulledEntriesKind, headerBytes = 1, 6, 9, 9
 )
 
 // linkCondition slows a link without losing a message. Its zero value has no effect.
@@ -49,7 +49,7 @@ func (n *network) applyConditions(route link, message []byte) {
 	}
 	startTime = max(startTime, n.arrivalTimes[route])
 	n.arrivalTimes[route] = startTime
-	isAppend := message[0] == partialAppendKind || decodeRaftMessage(message).GetType() == raftpb.MsgApp
+	isAppend := message[0] == partialAppendKind || message[0] == pulledEntriesKind || decodeRaftMessage(message).GetType() == raftpb.MsgApp
 	if condition.bytesPerSecond == 0 || !isAppend {
 		return
 	}

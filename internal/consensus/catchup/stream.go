@@ -27,7 +27,8 @@ type Stream struct {
 	progressTime  time.Duration
 	resendTimeout time.Duration
 	// hasSentAll reports that the last acknowledgement left nothing to send.
-	hasSentAll bool
+	hasSentAll      bool
+	sendsReferences bool
 }
 
 // NewStream returns the Stream of a follower to which the entries up to sentIndex are in flight. inflights bounds the
@@ -35,6 +36,14 @@ type Stream struct {
 func NewStream(sentIndex uint64, inflights *tracker.Inflights, resendTimeout time.Duration) *Stream {
 	return &Stream{sentIndex: sentIndex, inflights: inflights, resendTimeout: resendTimeout}
 }
+
+// StartReferences records that the follower gets a Puller's appends from now on, which inflights bounds.
+func (s *Stream) StartReferences(inflights *tracker.Inflights) {
+	s.inflights, s.sendsReferences = inflights, true
+}
+
+// SendsReferences reports whether StartReferences was called.
+func (s *Stream) SendsReferences() bool { return s.sendsReferences }
 
 // GetMatchIndex returns the highest acknowledged index.
 func (s *Stream) GetMatchIndex() uint64 { return s.matchIndex }
