@@ -44,6 +44,8 @@ type interceptor struct {
 	metrics            *requestMetrics
 	stopping           <-chan struct{}
 	forwardedCallCount atomic.Int64
+	// behindCallSlots bounds the calls of tryForwardWhileBehind.
+	behindCallSlots *admission.FairSemaphore
 	// slowCallUnixSeconds is the time of the last slow call.
 	slowCallUnixSeconds atomic.Int64
 }

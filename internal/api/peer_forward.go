@@ -9,13 +9,10 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/api/limit"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
-	"github.com/voskar-cloud/revstore/internal/relay/reads"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -32,10 +29,6 @@ const (
 // maxForwardedCallCount bounds the unary calls that a member forwards at once. They bypass its admission, and take the
 // memory and the processors that it needs to catch up. One call of each client is guaranteed.
 const maxForwardedCallCount = 512
-
-// maxSmallForwardedCount replaces that bound for the calls below admission.SmallWriteBytes on a member that is behind,
-// where the excess waits instead of moving to another member.
-const maxSmallForwardedCount = 4 * maxForwardedCallCount
 
 var (
 	errServingAgain = grpcstatus.Error(
@@ -82,52 +75,12 @@ func (i *interceptor) forwardRefusedUnary(ctx context.Context, method string, re
 		!i.Backend.GetStatus().IsStalled {
 		return nil, refusal
 	}
-	response, err := i.forwardWithinLimit(ctx, method, request, maxForwardedCallCount)
-	return response, keepRefusal(refusal, err)
-}
-
-// forwardWithinLimit returns status.ErrWriteNotSent if maxCount calls are being forwarded.
-func (i *interceptor) forwardWithinLimit(ctx context.Context, method string, request any, maxCount int64) (any, error) {
 	defer i.forwardedCallCount.Add(-1)
-	if i.forwardedCallCount.Add(1) > maxCount && !grpcserver.GetStream(ctx).IsOnlyCallOfItsKind() {
-		return nil, status.ErrWriteNotSent
+	if i.forwardedCallCount.Add(1) > maxForwardedCallCount && !grpcserver.GetStream(ctx).IsOnlyCallOfItsKind() {
+		return nil, refusal
 	}
-	return i.forwardInOrder(ctx, method, request)
-}
-
-// isPointCall reports whether request reads or writes keys, and its response lists no range.
-func isPointCall(method string, request any) bool {
-	switch method {
-	case pb.KV_Range_FullMethodName, pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName:
-		return estimateResponseBytes(request) == 0
-	default:
-		return false
-	}
-}
-
-// shouldForwardWhileBehind reports whether a call that this member can serve would wait for its backlog, and takes little
-// of the link that the backlog needs.
-func (s *service) shouldForwardWhileBehind(method string, request any) bool {
-	if s.Member == nil || s.Forwarder == nil || !s.Backend.GetStatus().IsBehind || s.Backend.GetStore().IsMigrating() {
-		return false
-	}
-	_, isSerializable := reads.Classify(request)
-	return !isSerializable && isPointCall(method, request)
-}
-
-// tryForwardWhileBehind leaves the call to this member unless another has answered it, or may have executed it.
-func (i *interceptor) tryForwardWhileBehind(
-	ctx context.Context, method string, request any,
-) (response any, isForwarded bool, err error) {
-	maxCount := int64(maxForwardedCallCount)
-	if proto.Size(request.(proto.Message)) < admission.SmallWriteBytes {
-		maxCount = maxSmallForwardedCount
-	}
-	response, err = i.forwardWithinLimit(ctx, method, request, maxCount)
-	if errors.Is(err, status.ErrWriteNotSent) || isReadRequest(request) && grpcstatus.Code(err) == codes.Unavailable {
-		return nil, false, nil
-	}
-	return response, true, err
+	response, err := i.forwardInOrder(ctx, method, request)
+	return response, keepRefusal(refusal, err)
 }
 
 // forwardRefusedStream ends an open-ended stream once this member serves, so that its client resumes here.
