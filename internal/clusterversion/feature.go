@@ -76,6 +76,8 @@ const (
 	SideFiles = Feature(V6)
 	// RestorePermissions checks the permissions for each step of a restore: a value that is a delta, and a lease.
 	RestorePermissions = Feature(V6)
+	// RestoreLeaseList names, in the command of a restore, the lease to which its plan attaches each key.
+	RestoreLeaseList = Feature(V6)
 	// PutOnlyBlocks lets an archiver mark the blocks of a table that have no deletion.
 	PutOnlyBlocks = Feature(V6)
 	// PurgeRequestRevision records the purged revision in a request to purge an archive.

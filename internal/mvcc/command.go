@@ -56,6 +56,7 @@ const (
 	restorePlanRevisionField = 2
 	restoreKeyField          = 3
 	restoreValueDeltaField   = 4
+	restoreLeaseField        = 5
 )
 
 // EncodeTxn validates request and returns its command, whose response is a *pb.TxnResponse or a *PendingTxn. It

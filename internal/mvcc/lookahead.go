@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -24,12 +25,14 @@ type Lookahead struct {
 	// originIndex is the last entry that the store had published at the start.
 	originIndex uint64
 	leases      map[kv.LeaseID]leaseForecast
-	// attachedKeys holds the keys that transactions may attach to each lease, while authentication is enabled.
+	// attachedKeys holds the keys that transactions and restores may attach to each lease, while authentication is enabled.
 	attachedKeys map[kv.LeaseID][][]byte
 	// untrackedIndex is the last entry up to which transactions may attach keys that attachedKeys lacks, and restoreIndex
 	// the last with a restore.
 	untrackedIndex, restoreIndex uint64
-	decoder                      txnDecoder
+	// restoreRevision is such that, beside attachedKeys, the restores attach only keys that a lease had then or later.
+	restoreRevision kv.Revision
+	decoder         txnDecoder
 }
 
 // leaseForecast describes a lease after a command of the entry at index. With only an index, its state is unknown.
@@ -57,7 +60,7 @@ func (s *Store) StartLookahead() *Lookahead {
 		store: s, originIndex: view.origin.index,
 		scratch:      applier{state: state{summary: view.summary, lastElapsed: view.origin.lastElapsed, access: view.origin.access}},
 		leases:       map[kv.LeaseID]leaseForecast{},
-		attachedKeys: map[kv.LeaseID][][]byte{},
+		attachedKeys: map[kv.LeaseID][][]byte{}, restoreRevision: math.MaxInt64,
 	}
 }
 
@@ -123,7 +126,7 @@ func (l *Lookahead) previewCommand(command []byte, expiryTime time.Duration) (re
 		}
 		_, err = applyMessage(a, payload, a.applyAccessChange)
 	case kindRestore, kindSingleRevisionRestore:
-		l.restoreIndex = a.batch.Index
+		err = l.previewRestore(payload)
 	case kindAlarm:
 		_, err = applyMessage(a, payload, a.applyExportFence)
 		return nil, err == nil && !a.isExported()
@@ -164,6 +167,27 @@ func (l *Lookahead) addAttachedKeys(request *txn) {
 	}
 }
 
+// previewRestore relies on the plan: any other key equaled its source at the plan's revision, also in its lease.
+func (l *Lookahead) previewRestore(payload []byte) error {
+	l.restoreIndex = l.scratch.batch.Index
+	command, err := l.scratch.decodeRestoreCommand(payload)
+	if err != nil {
+		return err
+	}
+	keys := command.listKeys()
+	if len(command.leaseIDs) == 0 || len(command.leaseIDs) != len(keys) {
+		l.restoreRevision = 0
+		return nil
+	}
+	l.restoreRevision = min(l.restoreRevision, command.planRevision)
+	for index, id := range command.leaseIDs {
+		if id != 0 {
+			l.attachedKeys[id] = append(l.attachedKeys[id], bytes.Clone(keys[index]))
+		}
+	}
+	return nil
+}
+
 // getForecast uses the table unless an unpublished command has changed the lease. Apply may have advanced the table to
 // any later command, in which case the renewal takes effect there.
 func (l *Lookahead) getForecast(id kv.LeaseID) leaseForecast {
@@ -185,8 +209,9 @@ func (l *Lookahead) isCertainlyAllowed(permissions *auth.Permissions, id kv.Leas
 	}
 	// In this order, a key that Apply attaches or removes meanwhile is not missed.
 	view, leases := l.store.published.Load(), &l.store.leases
+	minRestoredRevision := max(view.window.baseRevision, l.restoreRevision)
 	return l.untrackedIndex <= view.origin.index && permissions.CanUseLease(int64(id), leases) &&
-		(l.restoreIndex <= view.origin.index || leases.AreFormerKeysWithin(id, permissions.Writable, view.window.baseRevision)) &&
+		(l.restoreIndex <= view.origin.index || leases.AreFormerKeysWithin(id, permissions.Writable, minRestoredRevision)) &&
 		l.store.leaseDenialIndex.Load() < l.scratch.batch.Index &&
 		!slices.ContainsFunc(l.attachedKeys[id], func(key []byte) bool { return !permissions.CanWrite(key, nil, false) })
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/auth/accesspb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -79,6 +80,12 @@ func (f *fixture) drawLeaseCommand(random *rand.Rand) []byte {
 		command = mvcc.EncodeAccessChange(change)
 	case 8:
 		request := &historypb.RestoreRequest{Key: []byte(key), Source: &historypb.RestoreRequest_Revision{Revision: 1 + random.Int64N(int64(f.GetRevision()))}}
+		if f.GetClusterVersion().Has(clusterversion.RestoreLeaseList) {
+			request.Key, request.RangeEnd = []byte("a"), []byte("z")
+			if random.IntN(3) == 0 {
+				request.Source = &historypb.RestoreRequest_Undelete{Undelete: &historypb.Undelete{}}
+			}
+		}
 		_, command, _ = f.PlanRestore(request, mvcc.NewUnsharedBudget())
 	case 9, 10, 11:
 		command = f.BuildCommitNotice()
@@ -93,8 +100,11 @@ func (f *fixture) drawLeaseCommand(random *rand.Rand) []byte {
 // Apply follows the Lookahead at a varying distance.
 func TestLookaheadAgreesWithApply(t *testing.T) {
 	answerCount := 0
-	for seed := range uint64(300) {
+	for seed := range uint64(900) {
 		f, random := newAccessFixture(t), rand.New(rand.NewPCG(seed, 0))
+		if seed >= 300 {
+			f.execute(mvcc.EncodeClusterVersion(clusterversion.V6))
+		}
 		lookahead := f.StartLookahead()
 		var batches []mvcc.Batch
 		var previews [][]*mvcc.Result
@@ -120,12 +130,16 @@ func TestLookaheadAgreesWithApply(t *testing.T) {
 	require.Greater(t, answerCount, 3000)
 }
 
-// previewRenewalAfterRestore returns the result of the tenant's renewal behind a restore of all keys to revision.
-func (f *fixture) previewRenewalAfterRestore(revision int64) *mvcc.Result {
+func (f *fixture) planRestoreOfAllKeys(revision int64) []byte {
 	request := &historypb.RestoreRequest{Key: []byte("a"), RangeEnd: []byte("z"), Source: &historypb.RestoreRequest_Revision{Revision: revision}}
 	_, restore, err := f.PlanRestore(request, mvcc.NewUnsharedBudget())
 	require.NoError(f.t, err)
-	_, results := f.previewBatch(f.StartLookahead(), 0, f.AddHeader(restore, rootCaller), f.encodeRenewal(ownLeaseID, tenantCaller))
+	return f.AddHeader(restore, rootCaller)
+}
+
+// previewRenewalAfterRestore returns the result of the tenant's renewal behind a restore of all keys to revision.
+func (f *fixture) previewRenewalAfterRestore(revision int64) *mvcc.Result {
+	_, results := f.previewBatch(f.StartLookahead(), 0, f.planRestoreOfAllKeys(revision), f.encodeRenewal(ownLeaseID, tenantCaller))
 	return results[1]
 }
 
@@ -146,11 +160,38 @@ func TestLookaheadAnswersUserUnlessRestoreCanAttachForeignKey(t *testing.T) {
 	require.Nil(t, f.previewRenewalAfterRestore(revision))
 }
 
-// This test is expected to fail: see journal/bugs/large-deletion-expires-sessions.md.
 func TestRestartedMemberAnswersUserDuringRestore(t *testing.T) {
 	f := newAccessFixture(t)
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V6))
+	f.writeAsRoot(newLeasedPut("foreign", "", ownLeaseID))
+	revision := int64(f.GetRevision())
+	for _, key := range []string{"foreign", "other", "a1", "x1"} {
+		f.writeAsRoot(newDelete(key, ""))
+	}
+	for range 2 {
+		require.EqualValues(t, 60, getRenewedTTL(f.previewRenewalAfterRestore(3)))
+		require.Nil(t, f.previewRenewalAfterRestore(revision))
+		require.NoError(t, f.Reset(f.engine, f.MarshalState()))
+	}
+}
+
+func TestLookaheadConsidersKeyThatLeavesLeaseAfterPlanOfRestore(t *testing.T) {
+	f := newAccessFixture(t)
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V6))
+	f.writeAsRoot(newLeasedPut("foreign", "", ownLeaseID))
 	f.writeAsRoot(newDelete("other", ""))
-	require.NoError(t, f.Reset(f.engine, f.MarshalState()))
-	require.Nil(t, f.previewRenewalAfterRestore(3), "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: for one window after a start, the renewals of users other than root wait for a restore")
+	restore := f.planRestoreOfAllKeys(int64(f.GetRevision()) - 1)
+	f.writeAsRoot(newDelete("foreign", ""))
+	_, results := f.previewBatch(f.StartLookahead(), 0, restore, f.encodeRenewal(ownLeaseID, tenantCaller))
+	require.Nil(t, results[1])
+}
+
+// This test is expected to fail: see journal/bugs/renewal-header-precedes-acknowledged-write.md.
+func TestPreviewedRenewalHasRevisionOfEarlierWrite(t *testing.T) {
+	f := newAccessFixture(t)
+	put := f.AddHeader(encodeOperations(t, newLeasedPut("a3", "", ownLeaseID)), rootCaller)
+	_, results := f.previewBatch(f.StartLookahead(), 0, put, f.encodeRenewal(ownLeaseID, rootCaller))
+	require.EqualValues(t, f.GetRevision(), results[1].Response.(*pb.LeaseKeepAliveResponse).Header.Revision,
+		"the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: only apply knows the revision of a write, which another member may have acknowledged")
 }

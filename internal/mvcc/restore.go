@@ -56,7 +56,7 @@ func (s *Store) PlanRestoreWithPermissions(
 		return plan.newResponse(), nil, nil
 	}
 	if err = plan.checkLeases(&view.summary); err == nil {
-		command, err = plan.encodeCommand()
+		command, err = plan.encodeCommand(view.summary.clusterVersion)
 	}
 	if err != nil {
 		return nil, nil, err

@@ -2,10 +2,12 @@ package mvcc
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/protofield"
 )
@@ -23,10 +25,32 @@ type restoreCommand struct {
 	// action: it is a result of encodeValueDelta against the guarded version or, if the key is absent, its version at
 	// the source revision.
 	valueDeltas [][]byte
+	// leaseIDs is empty or has, for each result of listKeys, the lease of its source at planRevision. Apply ignores it.
+	leaseIDs []kv.LeaseID
+}
+
+func (c *restoreCommand) listKeys() [][]byte {
+	keys := slices.Clip(c.keys)
+	for _, write := range c.request.GetWrites().GetWrites() {
+		keys = append(keys, write.GetKey())
+	}
+	return keys
+}
+
+func (c *restoreCommand) setLeaseIDs(steps []restoreStep) {
+	leaseByKey := map[string]kv.LeaseID{}
+	for index := range steps {
+		if step := &steps[index]; step.source.Lease != 0 {
+			leaseByKey[string(step.key)] = step.source.Lease
+		}
+	}
+	for _, key := range c.listKeys() {
+		c.leaseIDs = append(c.leaseIDs, leaseByKey[string(key)])
+	}
 }
 
 // encodeCommand returns the command of a plan that was made on a view.
-func (p *restorePlan) encodeCommand() ([]byte, error) {
+func (p *restorePlan) encodeCommand(version clusterversion.Version) ([]byte, error) {
 	command := restoreCommand{request: p.request, planRevision: p.GetRevision()}
 	if p.request.GetWrites() == nil {
 		for i := range p.steps {
@@ -34,6 +58,9 @@ func (p *restorePlan) encodeCommand() ([]byte, error) {
 		}
 	} else if err := command.replaceValuesByDeltas(p); err != nil {
 		return nil, err
+	}
+	if version.Has(clusterversion.RestoreLeaseList) {
+		command.setLeaseIDs(p.steps)
 	}
 	return command.marshalCommand()
 }
@@ -85,6 +112,9 @@ func (c *restoreCommand) marshalCommand() ([]byte, error) {
 	if len(data) > maxRestoreCommandBytes {
 		return nil, newInvalidRestoreError("exceeds the limit of %d MiB of keys and changed bytes", maxRestoreCommandBytes>>20)
 	}
+	for _, id := range c.leaseIDs {
+		data = protofield.AppendInteger(data, restoreLeaseField, int64(id))
+	}
 	return data, nil
 }
 
@@ -101,6 +131,8 @@ func (a *applier) decodeRestoreCommand(payload []byte) (*restoreCommand, error) 
 			command.keys = append(command.keys, fields.Bytes)
 		case restoreValueDeltaField:
 			command.valueDeltas = append(command.valueDeltas, fields.Bytes)
+		case restoreLeaseField:
+			command.leaseIDs = append(command.leaseIDs, kv.LeaseID(fields.Integer))
 		default:
 			fields.Err = a.refuseUnknownField(newUnknownFieldError("the command", fields.Number))
 		}

@@ -134,7 +134,7 @@ func (a *applier) appendEvent(current, previous *kv.KeyValue, value *putValue) e
 	}
 	a.hash = hashVersion(a.hash, current, value.hash)
 	if current.Lease != previous.Lease {
-		a.leases.MoveKey(current.Key, previous.Lease, current.Lease)
+		a.leases.MoveKey(current.Key, previous.Lease, current.Lease, a.revision)
 	}
 	a.bufferEvent()
 	return a.engine.Append(&a.event)

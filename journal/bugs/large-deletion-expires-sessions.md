@@ -24,8 +24,8 @@ In the reproduction the deletion took 10.2 s, and 0 of 6 locks expired. During t
 **Open.** An unproven renewal waits for apply, and so do the later ones of its stream. A proxy repeats its batch with the first unanswered renewal last
 (`TestBlockedRenewalsDoNotBlockTheirBatch`), so other clients wait only for that repetition. An unproven renewal is one
 
-- of a user other than root behind `auth enable`, or behind a restore that might attach a key which denies it. A restore attaches only keys that the lease once had, so each lease keeps the bounds of those. That proves nothing if they span several of the user's ranges, or for one window after a start of the member if the lease is older. `TestRestartedMemberAnswersUserDuringRestore` is expected to fail. Listing the leases in the restore's command would make a restore fail when a leased key changes before its apply;
-- that is probably denied for a key of its lease, or that arrives after the lease's deadline;
+- of a user other than root behind `auth enable`, or behind a restore that might attach a key which denies it. A restore attaches only keys that the lease once had, so each lease keeps the bounds of those. That proved nothing if they spanned several of the user's ranges, or for one window after a start of the member. From cluster version 6, the command lists the lease of each planned key, and the bounds matter only if a key has left the lease since the plan. Apply ignores the list, so a leased key that changes meanwhile fails no restore. It costs 2 to 11 bytes for each key (`TestRestartedMemberAnswersUserDuringRestore`);
+- that is probably denied for a key of its lease, or that arrives after the lease's deadline. Such a renewal succeeds until the revocation, whose entry depends on the keys of all earlier leases;
 - during a migration, an export, or the jump after a loss.
 
 **Tests.** `TestScenarioRenewalsPassStalledApply`, `TestScenarioLeaderIsConfirmedDuringStalledApply`, `TestLookaheadAgreesWithApply`, `TestLookaheadAnswersRenewalsForLongerThanTTL`. The renewals of the random simulation use the lookahead too.

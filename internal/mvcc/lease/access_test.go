@@ -27,12 +27,12 @@ func newPrefixSet(prefixes ...byte) kv.RangeSet {
 func TestAreKeysWithinVisitsEachKeyOnce(t *testing.T) {
 	table, keys := newTableWithLease(), newPrefixSet('a', 'x')
 	for index := range 2 * maxCursorCount {
-		table.MoveKey(fmt.Appendf(nil, "%c%d", "ax"[index%2], index), 0, 1)
+		table.MoveKey(fmt.Appendf(nil, "%c%d", "ax"[index%2], index), 0, 1, 1)
 	}
 	require.True(t, table.AreKeysWithin(1, keys))
 	firstKey, _, _ := table.byID[1].keys.decodeEntry(0)
 	firstKey[0] = 'm' // A second visit would find this.
-	table.MoveKey([]byte("added"), 0, 1)
+	table.MoveKey([]byte("added"), 0, 1, 1)
 	require.True(t, table.AreKeysWithin(1, keys))
 	require.False(t, table.AreKeysWithin(1, newPrefixSet('a', 'x')))
 }
@@ -47,10 +47,10 @@ func TestAreKeysWithinFollowsChangesOfLease(t *testing.T) {
 			key = "m"
 		}
 		if isAttached[key] = !isAttached[key]; isAttached[key] {
-			table.MoveKey([]byte(key), 0, 1)
+			table.MoveKey([]byte(key), 0, 1, 1)
 			keyCounts[key[0]]++
 		} else {
-			table.MoveKey([]byte(key), 1, 0)
+			table.MoveKey([]byte(key), 1, 0, 1)
 			keyCounts[key[0]]--
 		}
 		keys, expected := sets[random.IntN(len(sets))], true

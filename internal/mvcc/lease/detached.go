@@ -13,9 +13,11 @@ const maxBoundBytes = 256
 type keyBounds struct {
 	minKey, maxKey []byte
 	isUnbounded    bool
+	// lastRevision is the last in which one of the keys has left its lease.
+	lastRevision kv.Revision
 }
 
-func (l *Lease) recordDetachedKey(key []byte) {
+func (l *Lease) recordDetachedKey(key []byte, revision kv.Revision) {
 	switch bounds := l.detached; {
 	case len(key) > maxBoundBytes:
 		l.detached = &keyBounds{isUnbounded: true}
@@ -26,6 +28,7 @@ func (l *Lease) recordDetachedKey(key []byte) {
 	case bytes.Compare(key, bounds.maxKey) > 0:
 		bounds.maxKey = append(bounds.maxKey[:0], key...)
 	}
+	l.detached.lastRevision = revision
 }
 
 // AreFormerKeysWithin reports whether keys certainly contains each key that the lease with id had in a revision from
@@ -36,7 +39,7 @@ func (t *Table) AreFormerKeysWithin(id kv.LeaseID, keys kv.RangeSet, baseRevisio
 	switch l := t.byID[id]; {
 	case l == nil, l.ObservedRevision > max(l.GrantRevision, baseRevision):
 		return false
-	case l.detached == nil:
+	case l.detached == nil, l.detached.lastRevision <= baseRevision:
 		return true
 	default:
 		index := keys.FindRange(l.detached.minKey)

@@ -132,15 +132,15 @@ func (t *Table) StartLeases(maxSequence int64, now time.Duration) {
 	}
 }
 
-// MoveKey detaches key from one lease and attaches it to another. An id that is not in the table stands for none.
-func (t *Table) MoveKey(key []byte, fromID, toID kv.LeaseID) {
+// MoveKey detaches key from one lease and attaches it to another in revision. An id that is not in the table stands for none.
+func (t *Table) MoveKey(key []byte, fromID, toID kv.LeaseID, revision kv.Revision) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	from, to := t.byID[fromID], t.byID[toID]
 	if from != nil {
 		t.memoryBytes -= from.measureMemory()
 		from.keys.removeKey(key)
-		from.recordDetachedKey(key)
+		from.recordDetachedKey(key, revision)
 		t.memoryBytes += from.measureMemory()
 	}
 	if to != nil {
