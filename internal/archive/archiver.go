@@ -435,6 +435,8 @@ func (a *archiver) newManifest(point *archivepb.Point, base *Base) *Manifest {
 	return manifest
 }
 
+var errTruncatedManifest = errors.New("an earlier attempt has stored only a part of it")
+
 // commitManifest fails only with errConflict, or when ctx ends. It repeats an attempt whose outcome is unknown.
 func (a *archiver) commitManifest(ctx context.Context, manifest *Manifest) error {
 	content, checksum, err := encodeChecksummed(manifest)
@@ -451,6 +453,11 @@ func (a *archiver) commitManifest(ctx context.Context, manifest *Manifest) error
 		stored, err := a.Store.ReadObject(ctx, key)
 		if err != nil || bytes.Equal(stored, content) {
 			return err
+		}
+		// The random key shows that no other archiver has written this part, and may delete its replacement.
+		isNamed := func(file File) bool { return bytes.Contains(stored, []byte(file.Key)) }
+		if bytes.HasPrefix(content, stored) && slices.ContainsFunc(manifest.Changes, isNamed) {
+			return cmp.Or(a.Store.DeleteObject(ctx, key), a.reader.wrapError(key, errTruncatedManifest))
 		}
 		// A conflict deletes the files of manifest, so a damaged response must not pass for one.
 		if _, _, err := decodeChecksummed(stored); err != nil {

@@ -17,7 +17,10 @@ Four more, from reading the code:
 - A purge left the `revctl-*.part` files of an archiver that was killed on NFS (`TestPurgeDeletesPartialFiles`).
 
 A second model tester found that the first fix was incomplete: if the server kept half of an upload, the repetition got a 412, which counted as success.
-The archiver now compares that object, and replaces it (`TestPartlyStoredUploadIsReplaced`). A partly stored manifest is only reported, because it can be another archiver's.
+The archiver now compares that object, and replaces it (`TestPartlyStoredUploadIsReplaced`). A partly stored manifest is replaced too if that part has the random key
+of one of the archiver's own files. A shorter part is only reported (`TestShortPartOfManifestIsReplaced`, an expected failure): two archivers could both take it for their own, and the slower
+deletion would remove a committed point. So is one that a new process finds, which cannot tell it from a committed manifest that was damaged later. A conditional deletion would solve the first,
+but a server that keeps half of an upload cannot be trusted with it.
 It also showed that a server with late lists passed at the second start, since the probe had only fixed keys. It now has a new one too (`TestLateListIsRefusedAtEachStart`).
 
 **Rejected.** Requiring only an ETag: a static page has one. Requiring the MD5: a bucket with a managed key has other ETags.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/archive"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 	"github.com/voskar-cloud/revstore/internal/objectstore"
 	"github.com/voskar-cloud/revstore/internal/objectstore/storetest"
 )
@@ -119,16 +120,22 @@ func TestPurgeDeletesPartialFiles(t *testing.T) {
 	require.NoFileExists(t, path)
 }
 
-// truncatingStore keeps half of each new file or index, and then reports the 412 of a repeated request.
+// truncatingStore keeps a part of each new file, index or manifest, and then reports the 412 of a repeated request.
 type truncatingStore struct {
 	objectstore.Store
 	truncatedKeys *sync.Map
+	// countManifestBytes returns the size of that part of a manifest.
+	countManifestBytes func(content []byte) int
 }
 
 func (s truncatingStore) CreateObject(ctx context.Context, key string, content []byte) error {
-	if strings.HasPrefix(key, "data/") || strings.HasPrefix(key, "index/") {
+	sizeBytes, isManifest := len(content)/2, strings.HasPrefix(key, "manifests/")
+	if isManifest {
+		sizeBytes = s.countManifestBytes(content)
+	}
+	if isManifest || strings.HasPrefix(key, "data/") || strings.HasPrefix(key, "index/") {
 		if _, isTruncated := s.truncatedKeys.LoadOrStore(key, true); !isTruncated {
-			_ = s.Store.CreateObject(ctx, key, content[:len(content)/2]) // The next call shows the result.
+			_ = s.Store.CreateObject(ctx, key, content[:sizeBytes]) // The next call shows the result.
 		}
 	}
 	return s.Store.CreateObject(ctx, key, content)
@@ -137,9 +144,35 @@ func (s truncatingStore) CreateObject(ctx context.Context, key string, content [
 func TestPartlyStoredUploadIsReplaced(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
-	stopArchiver := f.startArchiverInProcess(f.newArchiverConfig(truncatingStore{f.Store, &sync.Map{}}, time.Hour))
+	store := truncatingStore{f.Store, &sync.Map{}, func(content []byte) int { return len(content) - 100 }}
+	stopArchiver := f.startArchiverInProcess(f.newArchiverConfig(store, time.Hour))
 	f.putAndWait("first")
 	status := f.putAndWait("second")
 	stopArchiver()
 	f.requireAllPoints(status)
+}
+
+// This test is expected to fail: see journal/bugs/archive-trusted-its-s3-server.md.
+func TestShortPartOfManifestIsReplaced(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Config{MemberCount: 1}, t.TempDir())
+	store := &readCountingStore{Store: truncatingStore{f.Store, &sync.Map{}, func([]byte) int { return 10 }}}
+	f.startArchiverInProcess(f.newArchiverConfig(store, time.Hour))
+	require.Eventually(t, func() bool { return store.manifestReadCount.Load() >= 5 }, clustertest.Timeout, pollInterval)
+	_, err := f.GetStatus(f.ctx)
+	require.ErrorIs(t, err, archive.ErrDamaged, "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: the first bytes of a manifest can be another archiver's, which would delete them too")
+}
+
+type readCountingStore struct {
+	objectstore.Store
+	manifestReadCount atomic.Int64
+}
+
+func (s *readCountingStore) ReadObject(ctx context.Context, key string) ([]byte, error) {
+	content, err := s.Store.ReadObject(ctx, key)
+	if err == nil && strings.HasPrefix(key, "manifests/") {
+		s.manifestReadCount.Add(1)
+	}
+	return content, err
 }
