@@ -179,17 +179,7 @@ func TestScenarioGivenUpQuorumElectsNoLeader(t *testing.T) {
 	for name, isElectedBeforeContact := range map[string]bool{"with contact": false, "elected before the contact": true} {
 		t.Run(name, func(t *testing.T) {
 			runMembershipScenario(t, 3, func(c *cluster, members []*member) {
-				stopClients(c)
-				lost, wiped, survivor := members[0], members[1], members[2]
-				killMembers(survivor)
-				c.removeMember(lost, survivor)
-				c.runFor(time.Second)
-				added := requireLearners(c, lost, 1)
-				requirePromotions(c, lost, added)
-				givenUp := []*member{lost, added[0]}
-				c.loseMember(added[0])
-				giveUpMember(c, lost, wiped, survivor)
-				requireWrite(c, survivor)
+				wiped, survivor, givenUp := members[1], members[2], giveUpQuorum(c, members)
 				reconnect := disconnectMembers(c, givenUp, members[1:])
 				// Without a commit, their leader serves no client meanwhile.
 				release := holdMessages(c, func(message *raftpb.Message) bool {
@@ -249,4 +239,40 @@ func TestScenarioSecondLossReusesNoTerm(t *testing.T) {
 		requireCondition(c, "the returning member stops", func() bool { return errors.Is(node.GetFailure(), consensus.ErrLogAbandoned) })
 		c.loseMember(second)
 	})
+}
+
+// giveUpQuorum returns two given-up voters that are a majority of a membership which the survivors never had.
+func giveUpQuorum(c *cluster, members []*member) (givenUp []*member) {
+	stopClients(c)
+	lost, wiped, survivor := members[0], members[1], members[2]
+	killMembers(survivor)
+	c.removeMember(lost, survivor)
+	c.runFor(time.Second)
+	added := requireLearners(c, lost, 1)
+	requirePromotions(c, lost, added)
+	givenUp = []*member{lost, added[0]}
+	c.loseMember(added[0])
+	giveUpMember(c, lost, wiped, survivor)
+	requireWrite(c, survivor)
+	return givenUp
+}
+
+// This test is expected to fail: see journal/bugs/given-up-member-affects-others.md.
+func TestDisconnectedGivenUpQuorumDoesNotServe(t *testing.T) {
+	c := newCluster(0, getTraceWriter())
+	err := c.runScenario(func() {
+		c.foundCluster(3)
+		requireProgress(c, c.members...)
+		members := listMembersLeaderFirst(c)
+		givenUp := giveUpQuorum(c, members)
+		disconnectMembers(c, givenUp, members[1:])
+		for _, m := range givenUp {
+			startLostMember(m)
+		}
+		c.runFor(3 * time.Second)
+		c.attestDisks(true)
+		c.runFor(3 * time.Second)
+	})
+	require.ErrorContains(t, err, "was given up, and serves", "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: given-up voters that no survivor reaches cannot know of the attestation")
 }

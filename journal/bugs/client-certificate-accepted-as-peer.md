@@ -43,3 +43,7 @@ An independent tester then replaced two members while the third was down. That o
 Accepting every peer in that state would let a client lead any member that is cut off, and a proof by a token key needs a user with a password. So while no known
 member has a leader, the member fetches the report at the URL that the peer claims, and compares the founding nonces. That also works with peers of cab6a331.
 It is weaker than names: a certificate with the server usage can read the nonces from a member that is starting. `TestMemberAcceptsPeerThatWasAddedWhileItWasDown`.
+
+A second look found no fix for the remainder. A member with an empty disk has only its certificate and its flags, and must get a snapshot with them. A client with an equivalent
+certificate on that host has the same. A secret in the cluster's state is lost with the disk, and pinned keys or names would lock out a member whose certificate is reissued at a
+reinstallation. Only `--peer-cert-allowed-*` supplies the missing fact. `TestServerCertificateOfMembersHostGetsNoPeerRoute` is the expected failure.

@@ -25,6 +25,8 @@ compared the leader's probe with its checkpoint and exited first. It needs a pro
 in it, and passed every fence. Now the highest committed epoch travels and is stored with the incarnations, and a log without an entry of it neither
 campaigns nor gets a vote. The suggested rule, that only members of the fence may open an epoch, would deadlock after an interrupted attestation.
 Such voters can still serve while no survivor reaches them, and can take over if they return in the moment before the epoch's first commit.
+No protocol can prevent the first: they hold a majority of every membership that they know, and see exactly what they would see if the others were merely down, when they must serve.
+The second is a race between two quorums with no common member, and a pause before the first commit would only move it. `TestDisconnectedGivenUpQuorumDoesNotServe` is the expected failure.
 
 **A regression.** My first fix also cleared the put limit in the reports of cab6a331, which have no epoch. A tester found that an upgraded leader
 then refused all puts in a cluster that had once had an attestation. Those limits now count. Likewise an upgraded member ignored that release's

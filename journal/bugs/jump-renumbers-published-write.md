@@ -22,6 +22,10 @@ without the fences of [given-up-member-affects-others](given-up-member-affects-o
 **Open.** A survivor that crashes less than about 2 s after it has published a revision, before a later log write or checkpoint, forgets that. The
 same bytes can be an entry that lost members superseded, so its revision is withdrawn (`TestJumpKeepsRevisionThatCrashedSurvivorHasPublished`).
 
+A second look found no fix. The two histories leave the same disk, so only a write before each publication can tell them apart. A synced one doubles the syncs in a write's latency.
+An unsynced one, or a word in shared memory, survives only a kill of the process. But a survivor that stops within 2 s of the loss of a majority has most likely lost power with it.
+Keeping the number without proof would give one revision two contents, which is worse than a write with a later revision.
+
 **Cost.** The jump comes one election timeout later. A clean stop has one more sync.
 
 **Tests.** `TestScenarioJumpKeepsRevisionThat*`, `TestNoticeInEntryOfJumpKeepsRevisionsFromVersion6`, `TestRestoreKeepsPublishedRevisionsOfUncommittedLog`,

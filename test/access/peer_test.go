@@ -175,3 +175,18 @@ func TestMemberAcceptsPeerThatWasAddedWhileItWasDown(t *testing.T) {
 	servedReport.Store(memberReport)
 	waitForStatus(http.StatusUpgradeRequired) // The transport has received the request.
 }
+
+// This test is expected to fail: see journal/bugs/client-certificate-accepted-as-peer.md.
+func TestServerCertificateOfMembersHostGetsNoPeerRoute(t *testing.T) {
+	t.Parallel()
+	f := startEnabledFixture(t, localcluster.Config{MemberCount: 1, TLS: true})
+	member := f.Members[0]
+	require.NoError(t, member.Stop())
+	require.NoError(t, member.Start(unnamedPeersFlag))
+	f.waitUntilServing(member.ClientURL)
+	sameHost, err := f.Authority.IssueNamedCertificate(t.TempDir(), "nobody", "127.0.0.1")
+	require.NoError(t, err)
+	require.NotEmpty(t, f.listOpenPeerRoutes(member, sameHost, "127.0.0.1"),
+		"the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: without peer names, this certificate equals that of a member with an empty disk")
+}
