@@ -30,7 +30,7 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | | A member's restart during a migration may revive permissions that its poll of etcd had removed |
 | Locks | A call that is canceled while its key is being written may leave that key until its lease ends |
 | Watches | A group's read on a proxy fetches the unwatched keys between its ranges |
-| Migration | `migrate follow` reads its authorities once. Behind `etcd grpc-proxy`, a cutover fences etcd and then aborts, because it does not recognize the relayed error |
+| Migration | Behind `etcd grpc-proxy`, a cutover fences etcd and then aborts, because it does not recognize the relayed error |
 | | With a password, a repeated cutover exits with 0 if etcd has no leader for 3 s for another reason |
 | Archive | `verify` restores only the newest point. Below cluster version 6, a restored cluster's base fulfills a pending purge, although the command fails |
 | | Amazon's S3, managed keys and instance roles were never tried. Two refusals were seen once each: "archive is not of this cluster" after a rollback, and a "has left the window" |

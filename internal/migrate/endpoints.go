@@ -27,12 +27,13 @@ const minEtcdVersion = "3.5.13"
 func (m *Migrator) runSession(ctx context.Context, run func(*session) error) error {
 	s := &session{Migrator: m, copiedLeases: map[int64]int64{}}
 	for index, endpoint := range slices.Concat(m.EtcdEndpoints, m.StoreEndpoints) {
-		name, tlsConfig, login, members := "etcd ", m.EtcdTLS, m.EtcdLogin, &s.etcdMembers
+		name, tlsConfig, tlsFiles, login, members := "etcd ", m.EtcdTLS, m.EtcdTLSFiles, m.EtcdLogin, &s.etcdMembers
 		if index >= len(m.EtcdEndpoints) {
-			name, tlsConfig, login, members = "new cluster ", m.StoreTLS, m.StoreLogin, &s.storeMembers
+			name, tlsConfig, tlsFiles, login, members = "new cluster ", m.StoreTLS, m.StoreTLSFiles, m.StoreLogin, &s.storeMembers
 		}
 		tokens := &upstream.TokenSource{Login: login}
-		client, err := relay.DialEtcd([]string{endpoint}, tlsConfig, tokens.BuildDialOptions()...)
+		options := slices.Concat(tokens.BuildDialOptions(), upstream.BuildReloadOptions([]string{endpoint}, tlsFiles, tlsConfig))
+		client, err := relay.DialEtcd([]string{endpoint}, tlsConfig, options...)
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -38,6 +39,8 @@ type Migrator struct {
 	// EtcdEndpoints are URLs that the members can reach too.
 	EtcdEndpoints []string
 	EtcdTLS       *tls.Config
+	// StoreTLSFiles and EtcdTLSFiles are the sources of the two configurations, and are read again for each handshake.
+	StoreTLSFiles, EtcdTLSFiles transport.TLSInfo
 	// With authentication, these or the certificates must name a user with the root role.
 	StoreLogin, EtcdLogin upstream.Login
 	// DialTimeout bounds the wait for the endpoints that checkEndpoints cannot reach.

@@ -97,6 +97,7 @@ func (a *app) configureMigrator(ctx context.Context, migrator *migrate.Migrator,
 	migrator.StoreEndpoints, migrator.StoreTLS = a.connection.listEndpoints(), a.connection.tlsConfig
 	migrator.EtcdLogin, migrator.StoreLogin = source.login, a.connection.login
 	migrator.EtcdEndpoints, migrator.EtcdTLS = endpoints, source.tlsConfig
+	migrator.StoreTLSFiles, migrator.EtcdTLSFiles = a.connection.tls, source.tls
 	etcd, _, err := source.dialEndpoints(ctx, endpoints)
 	switch {
 	case err == nil:

@@ -24,14 +24,19 @@ func BuildReconnectOptions(endpoints []string, files transport.TLSInfo, initialC
 		Backoff:           backoff.Config{BaseDelay: maxReconnectDelay, Multiplier: 1, Jitter: 0.2, MaxDelay: maxReconnectDelay},
 		MinConnectTimeout: defaultConnectTimeout,
 	})}
+	return append(options, BuildReloadOptions(endpoints, files, initialConfig)...)
+}
+
+// BuildReloadOptions is the part of BuildReconnectOptions that reads files again.
+func BuildReloadOptions(endpoints []string, files transport.TLSInfo, initialConfig *tls.Config) []grpc.DialOption {
 	// clientv3 uses no TLS if its first endpoint has this scheme.
 	if initialConfig == nil || strings.HasPrefix(strings.ToLower(endpoints[0]), "http://") {
-		return options
+		return nil
 	}
-	return append(options, grpc.WithTransportCredentials(NewReloadingCredentials(func() *tls.Config {
+	return []grpc.DialOption{grpc.WithTransportCredentials(NewReloadingCredentials(func() *tls.Config {
 		if config, err := files.ClientConfig(); err == nil {
 			return config
 		}
 		return initialConfig
-	})))
+	}))}
 }
