@@ -92,4 +92,6 @@ const (
 	FileSummaries = Feature(V6)
 	// SharedRecords lets followers send their records to each other, which the leader then omits.
 	SharedRecords = Feature(V6)
+	// EntryReferences lets a follower that is far behind pull the entries that the leader names from several members.
+	EntryReferences = Feature(V6)
 )

@@ -104,7 +104,7 @@ func (r *Replica) Tick() {
 	version := r.GetStore().GetClusterVersion()
 	r.node.SetOmitsRecords(version.Has(clusterversion.PartialAppends), version.Has(clusterversion.SharedRecords))
 	r.node.SetOverlapsSyncs(version.Has(clusterversion.SideFiles))
-	r.node.SetSendsReferences(version >= clusterversion.V6)
+	r.node.SetSendsReferences(version.Has(clusterversion.EntryReferences))
 	r.updateProblems(view)
 	r.erasePurgedData()
 	r.updateClusterVersion(view)

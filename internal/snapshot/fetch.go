@@ -72,6 +72,8 @@ type fetcher struct {
 	parts []*part
 	// writeBacks is a semaphore of capacity maxWriteBackCount.
 	writeBacks chan struct{}
+	// helperCount counts the helpers that are sending files.
+	helperCount atomic.Int32
 }
 
 // Fetch obtains a snapshot, prepares it for Activate and returns its metadata.

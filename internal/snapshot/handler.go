@@ -24,6 +24,7 @@ const (
 	defaultIdleTimeout = 30 * time.Second
 	// maxSessionCount bounds the number of pinned snapshots.
 	maxSessionCount = 16
+	sourceCountBits = 3
 )
 
 // HandlerConfig configures a Handler. Only ClusterID is required.
@@ -126,8 +127,10 @@ func (h *Handler) serveFile(response http.ResponseWriter, request *http.Request)
 		http.Error(response, fmt.Sprintf("snapshot has no file %q with offset %q", name, query.Get("offset")), http.StatusBadRequest)
 		return
 	}
+	// The sources of one receiver divide the rate that a single one would keep up while it delays its writes.
+	sourceCount, _ := strconv.ParseUint(query.Get("source_count"), 10, sourceCountBits) // Earlier releases omit it.
 	err = session.ReadFile(request.Context(), files[fileIndex], offset, func(chunk []byte) error {
-		h.config.Admission.WaitToSend(admission.Snapshot, len(chunk))
+		h.config.Admission.WaitToSend(admission.Snapshot, len(chunk)*max(1, int(sourceCount)))
 		session.idleTimer.Reset(h.config.IdleTimeout)
 		return h.sendFrame(response, chunk)
 	})

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -106,6 +107,21 @@ func TestHandlerYieldsToDelayedWrites(t *testing.T) {
 	startTime := clock.ReadMonotonic()
 	require.NoError(t, installSnapshot(t, memfs.New(1), source, nil))
 	require.InDelta(t, 12*mebibyte/250e6, (clock.ReadMonotonic() - startTime).Seconds(), 0.02)
+}
+
+func TestSourcesOfOneReceiverDivideTheMinimumRate(t *testing.T) {
+	controller, clock := admissiontest.NewCongestedController()
+	remote := &fakeProvider{files: fileSet{"a": make([]byte, 12*mebibyte)}}
+	handler := snapshot.NewHandler(remote, snapshot.HandlerConfig{ClusterID: clusterID, Admission: controller})
+	defer handler.Close()
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		request.URL.RawQuery = strings.Replace(request.URL.RawQuery, "source_count=1", "source_count=3", 1)
+		handler.ServeHTTP(response, request)
+	}))
+	defer server.Close()
+	startTime := clock.ReadMonotonic()
+	require.NoError(t, installSnapshot(t, memfs.New(1), snapshot.NewHTTPSource(server.Client(), server.URL, clusterID), nil))
+	require.InDelta(t, 3*12*mebibyte/250e6, (clock.ReadMonotonic() - startTime).Seconds(), 0.03)
 }
 
 // BenchmarkFetch moves 1 GiB to the real disk, and reports the latency of a concurrent log's syncs.

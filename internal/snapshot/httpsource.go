@@ -149,6 +149,7 @@ func (s *httpSession) ReadFile(ctx context.Context, file File, offset int64, con
 	for {
 		attemptCount++
 		query := url.Values{"session": {s.manifest.SessionID}, "file": {file.Name}, "offset": {strconv.FormatInt(offset, 10)}}
+		query.Set("source_count", strconv.Itoa(countSources(ctx)))
 		err := s.source.sendRequest(ctx, http.MethodGet, query, stallTimeout, readChunks)
 		if err == nil || consumeErr != nil || attemptCount == maxAttemptCount {
 			return err

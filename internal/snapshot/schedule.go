@@ -6,10 +6,21 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // A partial Fetch transfers at least 1/maxPartialFetchCount of the missing bytes, because each one lists all files.
 const maxPartialFetchCount = 16
+
+type helperCountKey struct{}
+
+// countSources returns the number of members that are sending files to the Fetch of ctx.
+func countSources(ctx context.Context) int {
+	if helperCount, isSet := ctx.Value(helperCountKey{}).(*atomic.Int32); isSet {
+		return 1 + int(helperCount.Load())
+	}
+	return 1
+}
 
 // PartialError reports that Fetch has stopped at FetchRequest.MaxBytes, and must be repeated.
 type PartialError struct {
@@ -40,6 +51,7 @@ func (f *fetcher) completeParts(ctx context.Context, parts []*part, session Sess
 	}
 	// The largest file, usually the index, would otherwise end the transfer on a single stream.
 	largest := slices.MaxFunc(parts, func(a, b *part) int { return cmp.Compare(a.getMissingBytes(), b.getMissingBytes()) })
+	ctx = context.WithValue(ctx, helperCountKey{}, &f.helperCount)
 	helperCtx, cancelHelpers := context.WithCancel(ctx)
 	var helpers sync.WaitGroup
 	for _, helper := range f.Helpers {
@@ -72,6 +84,8 @@ func (f *fetcher) transferFromHelper(ctx context.Context, parts []*part, helper 
 	for _, p := range sharedParts {
 		names[p.Name] = helperFiles[p.id]
 	}
+	f.helperCount.Add(1)
+	defer f.helperCount.Add(-1)
 	_ = f.transferParts(ctx, sharedParts, renamingSession{session, names}) // completeParts repeats what has failed.
 }
 
