@@ -25,7 +25,7 @@ func (n *Node) sequenceRecords() {
 		return
 	}
 	switch {
-	case !sequencer.IsEntryDue(n.countPipelineEntries(), n.now-n.leadership.lastEntryTime):
+	case !sequencer.IsEntryDue(n.countPipelineEntries(), n.getUncommittedAge(), n.now-n.leadership.lastEntryTime):
 	case n.health.MaxWriteIndex == 0 || n.lastIndex < n.health.MaxWriteIndex:
 		sequencer.PackEntry(n.appendRecords)
 	case sequencer.GetUrgentCount() > 0:

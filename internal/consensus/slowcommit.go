@@ -63,6 +63,16 @@ func (n *Node) countPipelineEntries() uint64 {
 	return entryCount
 }
 
+// getUncommittedAge returns the time since the oldest uncommitted entry of appendRecords was appended, or zero.
+func (n *Node) getUncommittedAge() time.Duration {
+	for _, entry := range n.leadership.uncommitted {
+		if entry.index > n.commitIndex {
+			return n.now - entry.appendTime
+		}
+	}
+	return 0
+}
+
 // canCountSlowCommit reports whether the leader may advance the elapsed time behind uncommitted entries, which is safe
 // only while every renewal can reach its log. Otherwise the wait counts as an outage, for at most maxElapsedStep.
 func (n *Node) canCountSlowCommit() bool {

@@ -16,6 +16,10 @@ const (
 	maxUncommittedEntryCount = 16
 	maxEntryBytes            = 256 << 10
 	maxBatchingDelay         = 2 * time.Millisecond
+	// If commits are slow, the delay rises until about spreadEntryCount entries span one. Otherwise the pipeline would fill
+	// in a burst, and then accept nothing until that burst commits.
+	spreadEntryCount = 13
+	maxSpreadDelay   = 10 * time.Millisecond
 	// maxExpansionFactor bounds the memory that every member needs for the decompressed commands of one entry.
 	maxExpansionFactor = 16
 )
@@ -74,11 +78,13 @@ func (s *Sequencer) PopChange() { s.changes = s.changes[1:] }
 // GetUrgentCount returns the number of queued urgent commands.
 func (s *Sequencer) GetUrgentCount() int { return len(s.urgent.records) }
 
-// IsEntryDue reports whether commands are queued and the pipeline, with uncommittedCount entries, has room for them.
-func (s *Sequencer) IsEntryDue(uncommittedCount uint64, sinceLastEntry time.Duration) bool {
+// IsEntryDue reports whether commands are queued and the pipeline has room for them. It has uncommittedCount entries, of
+// which the first has existed for oldestAge.
+func (s *Sequencer) IsEntryDue(uncommittedCount uint64, oldestAge, sinceLastEntry time.Duration) bool {
 	queuedBytes := s.urgent.sizeBytes + s.small.sizeBytes + s.large.sizeBytes
+	batchingDelay := min(max(maxBatchingDelay, oldestAge/spreadEntryCount), maxSpreadDelay)
 	return queuedBytes > 0 && uncommittedCount < maxUncommittedEntryCount &&
-		(uncommittedCount < batchingEntryCount || queuedBytes >= maxEntryBytes || sinceLastEntry >= maxBatchingDelay)
+		(uncommittedCount < batchingEntryCount || queuedBytes >= maxEntryBytes || sinceLastEntry >= batchingDelay)
 }
 
 // isSmall reports whether record overtakes the large ones that wait on the leader.

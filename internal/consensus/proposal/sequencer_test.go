@@ -66,14 +66,17 @@ func TestEntryIsBoundedAfterDecompression(t *testing.T) {
 
 func TestSlowCommitsDelayAnEntryOnlyUntilThePipelineIsFull(t *testing.T) {
 	sequencer := NewSequencer(func([]byte) bool { return false })
-	require.False(t, sequencer.IsEntryDue(0, time.Second))
+	require.False(t, sequencer.IsEntryDue(0, 0, time.Second))
 	record := logentry.NewCommandRecord([]byte("command"))
 	record.ProposerID, record.Sequence = 1, 1
 	sequencer.AcceptForward(Forward{MinSequence: 1, Records: []logentry.Record{record}})
-	require.True(t, sequencer.IsEntryDue(batchingEntryCount-1, 0))
-	require.False(t, sequencer.IsEntryDue(batchingEntryCount, maxBatchingDelay/2))
-	require.True(t, sequencer.IsEntryDue(maxUncommittedEntryCount-1, maxBatchingDelay))
-	require.False(t, sequencer.IsEntryDue(maxUncommittedEntryCount, time.Second))
+	require.True(t, sequencer.IsEntryDue(batchingEntryCount-1, 0, 0))
+	require.False(t, sequencer.IsEntryDue(batchingEntryCount, 0, maxBatchingDelay/2))
+	require.True(t, sequencer.IsEntryDue(maxUncommittedEntryCount-1, 0, maxBatchingDelay))
+	require.False(t, sequencer.IsEntryDue(batchingEntryCount, spreadEntryCount*2*maxBatchingDelay, maxBatchingDelay))
+	require.True(t, sequencer.IsEntryDue(batchingEntryCount, spreadEntryCount*2*maxBatchingDelay, 2*maxBatchingDelay))
+	require.True(t, sequencer.IsEntryDue(batchingEntryCount, time.Second, maxSpreadDelay))
+	require.False(t, sequencer.IsEntryDue(maxUncommittedEntryCount, 0, time.Second))
 }
 
 func TestSmallRecordsOvertakeLargeOnesWithoutStarvingThem(t *testing.T) {
