@@ -1,16 +1,26 @@
 package segment
 
 import (
-	"cmp"
 	"slices"
+
+	"github.com/voskar-cloud/revstore/internal/membudget"
 )
 
 const (
 	// maxWarmUpBytes and half of the memory budget bound the warm-up, because older files would evict the newer ones from
-	// the page cache.
+	// the page cache. A store above the budget gets proportionally less: most of its reads miss anyway, and wait behind the
+	// warm-up.
 	maxWarmUpBytes  = 8 << 30
 	warmUpReadBytes = 1 << 20
 )
+
+func computeWarmUpBytes(memory membudget.Budget, storeBytes int64) int64 {
+	if memory == 0 {
+		return maxWarmUpBytes
+	}
+	cachedShare := float64(memory) / float64(max(storeBytes, int64(memory)))
+	return min(maxWarmUpBytes, int64(cachedShare*float64(memory)/2))
+}
 
 // startWarmUp reads the sealed files in the background, newest first. After a reboot, every write would otherwise
 // wait for several random reads of the disk to load its previous value. Close waits for it to stop.
@@ -18,7 +28,7 @@ func (e *Engine) startWarmUp() {
 	set := e.acquireFiles()
 	e.warmUp.Go(func() {
 		defer e.releaseFiles(set)
-		buffer, remainingBytes := make([]byte, warmUpReadBytes), min(maxWarmUpBytes, cmp.Or(int64(e.options.Memory)/2, maxWarmUpBytes))
+		buffer, remainingBytes := make([]byte, warmUpReadBytes), computeWarmUpBytes(e.options.Memory, sumRecordBytes(set.files))
 		for _, file := range slices.Backward(set.files[:len(set.files)-1]) {
 			for offset := int64(0); offset < file.sizeBytes.Load(); offset += warmUpReadBytes {
 				if remainingBytes -= warmUpReadBytes; remainingBytes < 0 || e.isWarmUpStopped.Load() {
