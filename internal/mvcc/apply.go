@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
@@ -35,6 +36,8 @@ type applier struct {
 	txns    txnQueue
 	// lastCommittedRevision is zero unless BeginUncommittedLog has set it. The next JumpRevision withdraws later ones.
 	lastCommittedRevision kv.Revision
+	// preloadedDeadline is the deadline up to which the keys of leases were preloaded.
+	preloadedDeadline time.Duration
 }
 
 func (a *applier) getReader() reader { return reader{a.engine, &a.window} }
@@ -64,6 +67,7 @@ func (a *applier) applyBatches(batches []Batch) ([][]Result, error) {
 			return nil, fmt.Errorf("apply log entry %d: %w", batches[i].Index, err)
 		}
 	}
+	a.preloadExpiringKeys()
 	return results, nil
 }
 

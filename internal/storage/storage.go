@@ -170,6 +170,8 @@ type Writer interface {
 	// Prefetch announces that the current versions of keys will be read or replaced before the next Publish, so that
 	// the engine can load them in parallel. It replaces the last announcement, and affects only speed.
 	Prefetch(query PrefetchQuery)
+	// PreloadKeys starts reading the current versions of keys, which it retains, into the page cache. It affects only speed.
+	PreloadKeys(keys [][]byte)
 	// AdoptKeys is Prefetch for the query of prepared. It ignores the keys that have changed since, and all keys if
 	// prepared is nil or from another engine.
 	AdoptKeys(prepared PreparedKeys)

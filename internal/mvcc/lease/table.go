@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"bytes"
 	"cmp"
 	"container/heap"
 	"fmt"
@@ -220,4 +221,27 @@ func (t *Table) FindOverdueLease(now time.Duration) *Lease {
 		return nil
 	}
 	return t.started[0]
+}
+
+// ListExpiringKeys returns copies of the keys whose lease has a deadline in (start, end]. It stops after maxWork leases
+// plus keys. Only the apply goroutine may call it.
+func (t *Table) ListExpiringKeys(start, end time.Duration, maxWork int) (keys [][]byte) {
+	for pending := []int{0}; len(pending) > 0 && len(keys) < maxWork; pending = pending[1:] {
+		index := pending[0]
+		if index >= len(t.started) || t.started[index].Deadline > end {
+			continue
+		}
+		// These are the children in the heap.
+		pending, maxWork = append(pending, 2*index+1, 2*index+2), maxWork-1
+		if t.started[index].Deadline <= start {
+			continue
+		}
+		for _, key := range t.started[index].keys.iterateEntries() {
+			if len(keys) >= maxWork {
+				return keys
+			}
+			keys = append(keys, bytes.Clone(key))
+		}
+	}
+	return keys
 }

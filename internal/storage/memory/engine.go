@@ -109,6 +109,8 @@ func (*engine) SetQuota(int64) {}
 
 func (*engine) SetOutOfSpace(bool) {}
 
+func (*engine) PreloadKeys([][]byte) {}
+
 func (*engine) IsCold() bool { return false }
 
 func (*engine) SealDeletions() {}

@@ -68,6 +68,8 @@ type Engine struct {
 	corruption      atomic.Pointer[error]
 	warmUp          sync.WaitGroup
 	isWarmUpStopped atomic.Bool
+	// preloadCount is the number of the goroutines of PreloadKeys, which are part of warmUp.
+	preloadCount atomic.Int32
 	// eventValues serves event scans. It is apart from the writer's cache, which a fast scan would flush.
 	eventValues valueCache
 

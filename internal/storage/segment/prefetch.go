@@ -121,12 +121,17 @@ func (w *writer) findPrefetchedKey(key []byte) *prefetchedKey {
 }
 
 func (w *writer) releasePrefetchTable() {
-	table := w.prefetched
-	w.prefetched = nil
-	if table != nil && cap(table.entries) <= maxRetainedPrefetchCount {
-		clear(table.entries)
-		*table = prefetchTable{entries: table.entries[:0]}
-		prefetchTables.Put(table)
+	if w.prefetched != nil {
+		w.prefetched.releaseTable()
+		w.prefetched = nil
+	}
+}
+
+func (t *prefetchTable) releaseTable() {
+	if cap(t.entries) <= maxRetainedPrefetchCount {
+		clear(t.entries)
+		*t = prefetchTable{entries: t.entries[:0]}
+		prefetchTables.Put(t)
 	}
 }
 

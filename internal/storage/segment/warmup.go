@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
 const (
@@ -12,6 +13,11 @@ const (
 	// warm-up.
 	maxWarmUpBytes  = 8 << 30
 	warmUpReadBytes = 1 << 20
+	// Up to maxPreloadCount calls of PreloadKeys run at once. Each has preloadGroupSize reads in the disk's queue.
+	maxPreloadCount  = 4
+	preloadGroupSize = 4
+	// maxPreloadGroupBytes bounds the values that are rebuilt for a group.
+	maxPreloadGroupBytes = 256 << 10
 )
 
 func computeWarmUpBytes(memory membudget.Budget, storeBytes int64) int64 {
@@ -37,6 +43,25 @@ func (e *Engine) startWarmUp() {
 				// A read that needs these bytes reports an error again.
 				_, _ = bulkReader{e, &file.storedFile}.ReadAt(buffer, offset)
 			}
+		}
+	})
+}
+
+// PreloadKeys implements storage.Writer.
+func (e *Engine) PreloadKeys(keys [][]byte) {
+	if !e.canReadInParallel || e.preloadCount.Load() >= maxPreloadCount {
+		return
+	}
+	e.preloadCount.Add(1)
+	current := e.AcquireView().(*view)
+	e.warmUp.Go(func() {
+		defer e.preloadCount.Add(-1)
+		defer current.Release()
+		for group := range slices.Chunk(keys, preloadGroupSize) {
+			if e.isWarmUpStopped.Load() {
+				return
+			}
+			current.loadTable(storage.PrefetchQuery{Keys: group, WithValues: true}, maxPreloadGroupBytes).releaseTable()
 		}
 	})
 }
