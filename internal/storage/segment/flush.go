@@ -32,8 +32,9 @@ func (e *Engine) flushStep(limit record.Address, minBytes int64) (hasWritten boo
 	e.flushMutex.Lock()
 	defer e.flushMutex.Unlock()
 	e.mutex.Lock()
-	file, isSealed := e.unwrittenFiles[0], len(e.unwrittenFiles) > 1
+	file, sealedCount := e.unwrittenFiles[0], len(e.unwrittenFiles)-1
 	e.mutex.Unlock()
+	isSealed := sealedCount > 0
 
 	writtenBytes, recordBytes := file.sizeBytes.Load(), file.getRecordBytes()
 	if isSealed && writtenBytes == recordBytes && file.getEnd() <= limit {
@@ -59,8 +60,12 @@ func (e *Engine) flushStep(limit record.Address, minBytes int64) (hasWritten boo
 	if file.start+record.Address(writtenBytes) >= limit || (!isSealed && recordBytes-writtenBytes < minBytes) {
 		return false, nil
 	}
-	buffer := *file.content.Load()
-	return true, file.appendDurably(&e.directory, buffer[writtenBytes:min(recordBytes, writtenBytes+maxFlushStepCount*int64(e.getStepBytes()))])
+	data := (*file.content.Load())[writtenBytes:min(recordBytes, writtenBytes+maxFlushStepCount*int64(e.getStepBytes()))]
+	// A sync of the Raft log queues behind one chunk. Once a whole file waits, the disk's throughput matters more.
+	if sealedCount > 1 || len(data) < 2*e.getStepBytes() {
+		return true, file.appendDurably(&e.directory, data)
+	}
+	return true, file.appendChunksDurably(&e.directory, data, e.getStepBytes())
 }
 
 // flushLog makes the log durable up to limit, and completes the sealed files that end at or below it.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
@@ -65,20 +66,29 @@ func (d *directory) writeWholeFile(name string, parts ...[]byte) error {
 	defer handle.Close()
 	var offset int64
 	for _, part := range parts {
-		for chunk := range slices.Chunk(part, writeBackBytes) {
-			if _, err := handle.WriteAt(chunk, offset); err != nil {
-				return err
-			}
-			if offset += int64(len(chunk)); len(chunk) == writeBackBytes {
-				if err := d.runSync(handle.WriteBack); err != nil {
-					return err
-				}
-			}
+		if err := d.writeChunks(handle, part, offset, writeBackBytes); err != nil {
+			return err
 		}
+		offset += int64(len(part))
 	}
 	// This sync has little to write.
 	defer d.latency.startSample()()
 	return d.runSync(handle.Sync)
+}
+
+// writeChunks writes data at offset, and waits for the device after each chunkBytes.
+func (d *directory) writeChunks(handle vfs.File, data []byte, offset int64, chunkBytes int) error {
+	for chunk := range slices.Chunk(data, chunkBytes) {
+		if _, err := handle.WriteAt(chunk, offset); err != nil {
+			return err
+		}
+		if offset += int64(len(chunk)); len(chunk) == chunkBytes {
+			if err := d.runSync(handle.WriteBack); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (d *directory) readWholeFile(name string) ([]byte, error) {
@@ -144,6 +154,11 @@ func (f *storedFile) openFile(parent *directory, sizeBytes int64) error {
 
 // appendDurably writes and syncs data, creating the file first if necessary. After a failure, it can be called again.
 func (f *storedFile) appendDurably(parent *directory, data []byte) error {
+	return f.appendChunksDurably(parent, data, math.MaxInt)
+}
+
+// appendChunksDurably is appendDurably with at most chunkBytes in the device's queue.
+func (f *storedFile) appendChunksDurably(parent *directory, data []byte, chunkBytes int) error {
 	if f.handle == nil {
 		handle, err := parent.fileSystem.Create(parent.getPath(f.name))
 		if err != nil {
@@ -151,7 +166,7 @@ func (f *storedFile) appendDurably(parent *directory, data []byte) error {
 		}
 		f.handle, f.hasher, f.pageCache = handle, sha256.New(), &parent.pageCache
 	}
-	if _, err := f.handle.WriteAt(data, f.sizeBytes.Load()); err != nil {
+	if err := parent.writeChunks(f.handle, data, f.sizeBytes.Load(), chunkBytes); err != nil {
 		return err
 	}
 	if err := parent.runSync(f.handle.Sync); err != nil {
