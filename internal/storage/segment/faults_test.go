@@ -121,6 +121,24 @@ func TestFullDiskIsRetryable(t *testing.T) {
 	require.NoError(t, s.compareContent())
 }
 
+func TestDigestOmitsFailedWrite(t *testing.T) {
+	t.Parallel()
+	disk := memfs.New(1)
+	s := newTestStore(t, quotaFS{disk}, "/data")
+	s.writeEncryptedEvents(30, 200)
+	disk.SetFreeBytes(10 << 10)
+	require.ErrorIs(t, s.finishMaintenance(), syscall.ENOSPC)
+	disk.SetFreeBytes(math.MaxInt32)
+	require.NoError(t, s.finishMaintenance())
+	snapshot, err := s.AcquireSnapshot()
+	require.NoError(t, err)
+	defer snapshot.Release()
+	for _, file := range snapshot.ListFiles() {
+		_, err := snapshot.GetReader(file.Name)
+		require.NoError(t, err)
+	}
+}
+
 func TestFailedSyncIsPermanent(t *testing.T) {
 	disk := memfs.New(1)
 	s := newTestStore(t, disk, "/data")

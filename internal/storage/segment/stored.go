@@ -3,6 +3,7 @@ package segment
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -42,11 +44,11 @@ func (d *directory) getSyncError() error {
 	return nil
 }
 
-func (d *directory) runSync(sync func() error) error {
+func (d *directory) runSync(syncFile func() error) error {
 	if err := d.getSyncError(); err != nil {
 		return err
 	}
-	err := sync()
+	err := syncFile()
 	if err != nil {
 		d.syncError.Store(&err)
 	}
@@ -166,13 +168,19 @@ func (f *storedFile) appendChunksDurably(parent *directory, data []byte, chunkBy
 		}
 		f.handle, f.hasher, f.pageCache = handle, sha256.New(), &parent.pageCache
 	}
-	if err := parent.writeChunks(f.handle, data, f.sizeBytes.Load(), chunkBytes); err != nil {
+	// The hash is computed while the disk works, and a failure restores its state. Some FIPS builds lack hash.Cloner.
+	hashState, err := f.hasher.(encoding.BinaryMarshaler).MarshalBinary()
+	if err != nil {
 		return err
 	}
-	if err := parent.runSync(f.handle.Sync); err != nil {
-		return err
+	var hashing sync.WaitGroup
+	hashing.Go(func() { f.hasher.Write(data) })
+	if err = parent.writeChunks(f.handle, data, f.sizeBytes.Load(), chunkBytes); err == nil {
+		err = parent.runSync(f.handle.Sync)
 	}
-	f.hasher.Write(data)
+	if hashing.Wait(); err != nil {
+		return errors.Join(err, f.hasher.(encoding.BinaryUnmarshaler).UnmarshalBinary(hashState))
+	}
 	f.sizeBytes.Add(int64(len(data)))
 	return nil
 }
