@@ -11,13 +11,18 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/relay/reads"
+	"github.com/voskar-cloud/revstore/internal/rpcmeta"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 // This file keeps the calls of a member with status.Status.IsBehind from waiting for its backlog. See journal/forwarding.md.
 
-// behindSlotTimeout is the time for which a call waits to be forwarded, before this member executes it.
-const behindSlotTimeout = time.Second
+const (
+	// behindSlotTimeout is the time for which a call waits to be forwarded, before this member executes it.
+	behindSlotTimeout = time.Second
+	// forwardedWriteTimeout bounds waitForForwardedWrites.
+	forwardedWriteTimeout = time.Second
+)
 
 // isPointCall reports whether request reads or writes keys, and its response lists no range.
 func isPointCall(method string, request any) bool {
@@ -54,6 +59,16 @@ func (i *interceptor) tryForwardWhileBehind(
 		return nil, false, nil
 	}
 	return response, true, err
+}
+
+// waitForForwardedWrites precedes a description of this member's own data, which should include what it has acknowledged.
+// It gives up, because those calls also diagnose a member that cannot catch up.
+func (s *service) waitForForwardedWrites(ctx context.Context) {
+	if s.Member != nil && s.Backend.GetStatus().IsServing && !rpcmeta.IsAllowedWithoutQuorum(ctx) {
+		ctx, cancel := context.WithTimeout(ctx, forwardedWriteTimeout)
+		defer cancel()
+		_ = s.prepareRead(ctx, true)
+	}
 }
 
 // paceReader spares a connection of small writes while those are forwarded: they then add nothing to the backlog.

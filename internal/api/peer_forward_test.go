@@ -348,13 +348,27 @@ func TestMemberThatIsBehindDoesNotRepeatForwardedWriteWithUnknownOutcome(t *test
 	require.Zero(t, behind.backend.executionCount.Load())
 }
 
-func TestWatcherFromNowOnStartsAfterForwardedWrite(t *testing.T) {
-	behind, _, _ := startBehindServer(t)
-	put := &pb.PutRequest{Key: []byte("a")}
-	written, err := behind.kv.Put(behind.ctx, put)
-	require.NoError(t, err)
-	behind.backend.updateStatus(func(member *status.Status) { member.IsBehind = false })
-	behind.backend.catchUp.Store(new(func() { _, _ = behind.kv.Put(behind.ctx, put) }))
-	behind.openWatchStream(behind.ctx, t)
-	require.EqualValues(t, written.Header.Revision, behind.backend.GetStore().GetRevision())
+func TestCallsOnOwnDataFollowForwardedWrite(t *testing.T) {
+	for name, call := range map[string]func(*testing.T, *testServer){
+		"watch from now on": func(t *testing.T, server *testServer) { server.openWatchStream(server.ctx, t) },
+		"status": func(t *testing.T, server *testServer) {
+			_, err := pb.NewMaintenanceClient(server.connection).Status(server.ctx, &pb.StatusRequest{})
+			require.NoError(t, err)
+		},
+		"hash": func(t *testing.T, server *testServer) {
+			_, err := pb.NewMaintenanceClient(server.connection).HashKV(server.ctx, &pb.HashKVRequest{})
+			require.NoError(t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			behind, _, _ := startBehindServer(t)
+			put := &pb.PutRequest{Key: []byte("a")}
+			written, err := behind.kv.Put(behind.ctx, put)
+			require.NoError(t, err)
+			behind.backend.updateStatus(func(member *status.Status) { member.IsBehind = false })
+			behind.backend.catchUp.Store(new(func() { _, _ = behind.kv.Put(behind.ctx, put) }))
+			call(t, behind)
+			require.EqualValues(t, written.Header.Revision, behind.backend.GetStore().GetRevision())
+		})
+	}
 }

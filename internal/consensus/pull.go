@@ -81,7 +81,7 @@ func (n *Node) getPuller() *catchup.Puller {
 // as an empty append if it is a reference.
 func (n *Node) tryQueueAppend(request *raftpb.Message) (isQueued bool) {
 	isReference := len(request.GetContext()) == referenceBytes
-	if !isReference && n.pull.puller == nil {
+	if !isReference && (n.pull.puller == nil || n.pull.puller.GetQueuedCount() == 0) {
 		return false
 	}
 	n.drainReady()
