@@ -218,3 +218,5 @@ of its addition was unknown. The refusal then cleared `hasLostData`, and the mem
 created. The check now exempts exactly the added members that have never opened a replica.
 
 `TestRangeReadNeverShowsPartOfOneApplyStep` imitated a restore with a batch of puts, between which a proxy may now read. It makes the same checks on a real restore.
+
+The short case of `TestScenarioOnlyLongSnapshotTransferIsRepeatedOnce` stalls for 0.5 s instead of 2, because a transfer is now [repeated from 1 s](catch-up-at-peak.md#the-snapshot) instead of 3.

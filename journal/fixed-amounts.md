@@ -9,6 +9,7 @@ Our machines sync in 0.2 ms and have no distance between them, which hid [one](b
 | Catch-up | 2 × 64 KiB for each acknowledgement | 2 MB/s | **Fixed:** doubles up to the window |
 | End of a catch-up | Backlog below 1 MiB | Never, above 13 MB/s | **Fixed:** ends when all is sent |
 | Entries in flight to a follower | 8 MiB | 100 MB/s | Stays. It also bounds following, and the follower's memory |
+| Backlog over one connection | One stream | 110 MB/s, measured | **Fixed:** [pulled from several members](catch-up-at-peak.md), with 32 MiB in flight |
 | Uncommitted entries | 16 × 256 KiB | 50 MB/s | Stays. It slows the writers, so no backlog grows |
 | Log writes | All queued entries for each sync | None | |
 | Log reads | 64 KiB for a follower, 1 MiB for apply | The kernel reads ahead | Stays |
@@ -20,7 +21,7 @@ Our machines sync in 0.2 ms and have no distance between them, which hid [one](b
 | Removal of files | One for each step; 2 MiB for each 20 ms | A backlog shortens the pauses | Already follows |
 | Checkpoint | 3 syncs, and a write-back for each 256 KiB of manifest | Skips intervals while one is written | Already follows |
 | Expiry of leases | 2,000 keys for each entry, repeated at each commit | 25,000 keys/s if idle, more under writes | Stays |
-| Snapshot | 4 files at once, each with a round trip and a sync; 2 write-backs of 384 KiB | Over 250 MB/s, or 38 MB/s if even a write-back takes 20 ms | Stays |
+| Snapshot | 4 files at once from each source, each with a round trip and a sync; 2 write-backs of 384 KiB | Over 250 MB/s, or 38 MB/s if even a write-back takes 20 ms | Stays |
 | Log kept for a member | 4 GiB | 268 s of the storm | Stays. A longer transfer is repeated for the new files only |
 
 ## Timeouts

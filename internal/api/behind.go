@@ -15,7 +15,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
-// This file keeps the calls of a member with status.Status.IsBehind from waiting for its backlog. See journal/forwarding.md.
+// This file keeps the calls of a member with status.Status.IsBehind from waiting for its backlog. See journal/catch-up-at-peak.md.
 
 const (
 	// behindSlotTimeout is the time for which a call waits to be forwarded, before this member executes it.

@@ -17,7 +17,7 @@ import (
 
 // This file holds every interception of Raft: each function that drops, edits or forges one of its messages, with the
 // invariant that it establishes or must preserve. No other file calls RawNode.Step. Dropping a message is always safe,
-// because Raft tolerates a lossy network.
+// because Raft tolerates a lossy network, and so is delaying one, as pull.go does.
 
 // handleRaftMessage passes a peer's message to Raft, unless one of the checks below drops it.
 //

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// A member is behind from minBehindLag after a majority has applied an entry that it has not, and until that lag has
-	// been below maxCurrentLag for minCurrentDuration. See journal/forwarding.md.
+	// been below maxCurrentLag for minCurrentDuration. See journal/catch-up-at-peak.md.
 	minBehindLag       = 80 * time.Millisecond
 	maxCurrentLag      = 25 * time.Millisecond
 	minCurrentDuration = 200 * time.Millisecond
