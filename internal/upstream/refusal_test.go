@@ -1,8 +1,8 @@
 package upstream
 
 import (
+	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -46,26 +46,19 @@ func TestCanceledTxnIsNeverSentAndSentOnesAreBounded(t *testing.T) {
 	require.Zero(t, stream.unsentBytes)
 }
 
-func TestMoreTransactionsAreSentWhileResultsArriveQuickly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		stream := &txnStream{maxUnsentBytes: minUnsentBytes, wake: make(chan struct{}, 1), pending: map[uint64]chan<- txnResult{}}
-		for range 4 * maxBusyTxnCount {
-			_, err := stream.addTxn(nil, nil, nil, time.Now(), make(chan txnResult, 1))
-			require.NoError(t, err)
-		}
-		completeBatch := func(latency time.Duration) (txnCount int) {
-			var results []*deltapb.TxnResult
-			for _, txn := range stream.takeBatch().Txns {
-				results = append(results, &deltapb.TxnResult{Id: txn.Id})
+func TestSendWindowGrowsWithDistanceButNotWithQueueing(t *testing.T) {
+	for minLatency, expectedCount := range map[time.Duration]int{time.Millisecond: maxSentTxnCount, 50 * time.Millisecond: maxDistantTxnCount} {
+		var window sendWindow
+		now := time.Now()
+		for index := range 30 {
+			results := slices.Repeat([]*deltapb.TxnResult{{Id: 1}}, window.getMaxCount(now))
+			window.recordSend(1, now)
+			if now = now.Add(minLatency); index > 0 {
+				now = now.Add(50*time.Millisecond - minLatency)
 			}
-			time.Sleep(latency)
-			stream.deliverResults(results)
-			return len(results)
+			window.recordResults(results, now)
 		}
-		for range 5 {
-			require.Equal(t, maxSentTxnCount, completeBatch(rateInterval/5))
-		}
-		require.Equal(t, maxBusyTxnCount, completeBatch(10*rateInterval))
-		require.Equal(t, maxSentTxnCount, completeBatch(0))
-	})
+		require.Equal(t, expectedCount, window.getMaxCount(now))
+		require.Equal(t, maxSentTxnCount, window.getMaxCount(now.Add(time.Minute)))
+	}
 }

@@ -29,13 +29,6 @@ const (
 	// queue is below the limit divided by guaranteedShareDivisor.
 	guaranteedShareDivisor = 64
 	reserveDivisor         = 4
-	// maxSentTxnCount bounds the transactions that wait for their result. Further ones stay in the queue, from which a
-	// cancellation can still remove them, instead of moving into the flow control window.
-	maxSentTxnCount = 1024
-	// While results arrive quickly, that bound rises to their number in the last rateInterval, up to maxBusyTxnCount, which
-	// a server runs at once. A fixed bound would limit the rate to itself divided by the latency of a write.
-	maxBusyTxnCount = 4096
-	rateInterval    = 250 * time.Millisecond
 	// Results that add up to more than largeResultBytes can delay those behind them on the stream.
 	largeResultBytes = 16 << 10
 )
@@ -60,9 +53,7 @@ type txnStream struct {
 	// largeResultTime is when resultBytes last exceeded largeResultBytes, and was reset.
 	largeResultTime time.Time
 	resultBytes     int
-	// resultCount results have arrived since intervalStartTime, and previousResultCount in the rateInterval before.
-	intervalStartTime                time.Time
-	resultCount, previousResultCount int
+	window          sendWindow
 }
 
 type unsentTxn struct {
@@ -221,8 +212,8 @@ func (s *txnStream) takeBatch() *deltapb.ExecuteTxnsRequest {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	txnCount, sizeBytes := 0, 0
-	s.advanceInterval()
-	maxCount := min(len(s.unsent), min(max(maxSentTxnCount, s.previousResultCount), maxBusyTxnCount)-(len(s.pending)-len(s.unsent)))
+	now := time.Now()
+	maxCount := min(len(s.unsent), s.window.getMaxCount(now)-(len(s.pending)-len(s.unsent)))
 	for ; txnCount < maxCount && sizeBytes+txnCount*txnFramingBytes < maxBatchBytes; txnCount++ {
 		sizeBytes += len(s.unsent[txnCount].Command)
 	}
@@ -231,6 +222,9 @@ func (s *txnStream) takeBatch() *deltapb.ExecuteTxnsRequest {
 		batch.Txns[index], txn.ElapsedMillis = txn.Txn, deadline.GetElapsedMillis(txn.startTime)
 		s.addUnsentBytes(txn.client, -len(txn.Command))
 	}
+	if txnCount > 0 {
+		s.window.recordSend(batch.Txns[0].Id, now)
+	}
 	s.canceledIDs, s.unsent = nil, slices.Delete(s.unsent, 0, txnCount)
 	return batch
 }
@@ -238,8 +232,7 @@ func (s *txnStream) takeBatch() *deltapb.ExecuteTxnsRequest {
 func (s *txnStream) deliverResults(results []*deltapb.TxnResult) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.advanceInterval()
-	s.resultCount += len(results)
+	s.window.recordResults(results, time.Now())
 	for _, result := range results {
 		s.resultBytes += len(result.Response)
 		if s.resultBytes > largeResultBytes {
@@ -249,15 +242,6 @@ func (s *txnStream) deliverResults(results []*deltapb.TxnResult) {
 	}
 	if len(s.unsent) > 0 {
 		s.wakeSender()
-	}
-}
-
-// advanceInterval requires s.mutex.
-func (s *txnStream) advanceInterval() {
-	now := time.Now()
-	if elapsed := now.Sub(s.intervalStartTime); elapsed >= rateInterval {
-		s.previousResultCount = int(time.Duration(s.resultCount) * rateInterval / elapsed)
-		s.intervalStartTime, s.resultCount = now, 0
 	}
 }
 
