@@ -74,7 +74,7 @@ func (n *node) runProxyInstance(ctx context.Context, config ProxyConfig, upstrea
 	backend, err := proxy.Open(upstream.Config{
 		ListEndpoints: func() []url.URL { return config.Endpoints }, GetTLSConfig: upstreamTLS.getConfig, Login: login,
 		FailbackDelay: upstream.DefaultFailbackDelay, MaxUnsentBytes: memory.GetBytes(membudget.PendingWrites),
-		Logger: n.logger, Registerer: registry,
+		MaxReadAheadBytes: memory.GetBytes(membudget.PreparedEntries), Logger: n.logger, Registerer: registry,
 	}, mirror.Config{
 		FS: vfs.OS{}, Clock: clock.System{}, Directory: filepath.Join(config.DataDirectory, mirrorDirectoryName),
 		MaxDiskBytes: config.DiskBudgetBytes, Memory: memory,

@@ -4,6 +4,9 @@
 // heartbeats carry the server's state. It ends when the connection receives nothing for a second, when the server stops
 // serving, or when the server has no leader and another endpoint has one.
 //
+// While its subscription is busy, a link also has stripes to its server and a standby session with each endpoint. It
+// reads values from those, and moves to one whose server has less load or still answers.
+//
 // A RouteSet selects a server for each attempt of a call, without sessions.
 //
 // Guarantees:

@@ -49,6 +49,8 @@ type Config struct {
 	FailbackDelay time.Duration
 	// MaxUnsentBytes raises the limit on the commands of ExecuteTxn that wait for a congested connection.
 	MaxUnsentBytes int
+	// MaxReadAheadBytes, if not zero, lowers the limit on the events that wait for their values.
+	MaxReadAheadBytes int
 	// BusyBytes lets tests replace defaultBusyBytes.
 	BusyBytes int
 	// Login, if set, identifies the link in place of its certificate.

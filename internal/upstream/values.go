@@ -38,9 +38,10 @@ type valueReader struct {
 	link    *FailoverClient
 	session *Session
 	ctx     context.Context
-	// pending has the responses in order. memory counts their bytes.
-	pending chan pendingResponse
-	memory  *semaphore.Weighted
+	// pending has the responses in order. memory counts their bytes, up to maxBytes.
+	maxBytes int64
+	pending  chan pendingResponse
+	memory   *semaphore.Weighted
 
 	mutex         sync.Mutex // Guards the fields below.
 	usualDuration time.Duration
@@ -58,9 +59,10 @@ type pendingResponse struct {
 
 // startValueReader calls receive until that fails or ctx ends.
 func (l *FailoverClient) startValueReader(ctx context.Context, session *Session, receive func() (*deltapb.SubscribeResponse, error)) *valueReader {
+	maxBytes := int64(min(cmp.Or(l.config.MaxReadAheadBytes, readAheadBytes), readAheadBytes))
 	r := &valueReader{
 		link: l, session: session, ctx: ctx, pending: make(chan pendingResponse, readAheadCount),
-		memory: semaphore.NewWeighted(readAheadBytes), suspectUntil: map[string]time.Time{},
+		maxBytes: maxBytes, memory: semaphore.NewWeighted(maxBytes), suspectUntil: map[string]time.Time{},
 	}
 	go func() {
 		for next := (pendingResponse{}); next.err == nil; {
@@ -100,7 +102,7 @@ func (r *valueReader) startReads(next *pendingResponse) error {
 	if len(valueSizes) > len(events) {
 		return fmt.Errorf("response has %d omitted_value_sizes, expected at most %d", len(valueSizes), len(events))
 	}
-	next.sizeBytes = min(int64(measureEvents(next.response)), readAheadBytes)
+	next.sizeBytes = min(int64(measureEvents(next.response)), r.maxBytes)
 	if err := r.memory.Acquire(r.ctx, next.sizeBytes); err != nil {
 		return err
 	}
