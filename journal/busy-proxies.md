@@ -82,7 +82,7 @@ With a round trip of 50 ms, a proxy completed 16,900, 17,800 and 17,700 of 35,00
 |---|---|
 | The results of the last 100 ms | No gain: at a latency near 100 ms, that is the old bound |
 | The results of the last 250 ms (`dffc69b0`) | 33,200, 35,200 and 35,300/s. It also grows behind an overloaded member, which then refuses what the proxy would have queued: 23,015 writes of a storm, in a run with 30% of steal time |
-| **The results of four times the least latency** | Chosen. RESULT |
+| **The results of four times the least latency** | Chosen. With a round trip of 150 ms on the busy host, 10,100, 10,300 and 9,500 of 10,000/s, against 6,100, 5,700 and 5,600 |
 
 ## Open
 

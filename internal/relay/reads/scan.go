@@ -31,10 +31,11 @@ type Scanner struct{ *upstream.FailoverClient }
 
 // ScanRange calls RangeStream, passes the keys of each chunk to visit, and returns the other fields of the response. If
 // the server fails, it continues on another at the same revision. The keys and values of a chunk share one allocation.
+// request.Revision can come from another server, so one that has not applied it catches up first.
 func (s Scanner) ScanRange(
 	ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error,
 ) (*pb.RangeResponse, error) {
-	return s.ScanRangeInOrder(ctx, request, Order{Mark: new(HighWaterMark)}, visit)
+	return s.ScanRangeInOrder(ctx, request, Order{Mark: new(HighWaterMark), KnownRevision: request.Revision}, visit)
 }
 
 // ScanRangeInOrder is ScanRange with the constraints of order.
