@@ -25,7 +25,9 @@ That threshold has a gap: a connection that carries less never becomes busy. Wit
 ## More members
 
 Busy proxies keep a session with every endpoint, whose heartbeats carry the number of busy subscriptions. The earlier [objection](proxy.md#returning-to-a-preferred-member) was that all would move together.
-A random delay of up to a second and a move only for a strict gain suffice for a handful of busy proxies. The others still never move.
+We guessed that a random delay of up to a second, and a move only for a strict gain, would suffice for a handful. On separate machines they moved over 25 times in 30 s, often two within 30 ms to the same member:
+the count arrived up to half a second late, and dipped whenever a subscription was replaced. Now a member counts a subscription on arrival and reports that at once, the gain must last for 1 to 3 s, and
+a member that was slow attracts nobody for 10 s. Proxies that are not busy still never move.
 
 That leaves 336 MB/s on the member with two. Its proxies therefore get references in place of large values.
 

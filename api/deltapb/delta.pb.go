@@ -635,7 +635,7 @@ type ServerState struct {
 	ProxyPath []byte `protobuf:"bytes,13,opt,name=proxy_path,json=proxyPath,proto3" json:"proxy_path,omitempty"`
 	// The server is a member that is much slower than others, to which its clients should move.
 	IsSlow bool `protobuf:"varint,20,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
-	// The number of the server's subscriptions that have stripes, which is a measure of its load.
+	// The number of the server's subscriptions that have stripes or omit values, which is a measure of its load.
 	StripedCount uint32 `protobuf:"varint,21,opt,name=striped_count,json=stripedCount,proto3" json:"striped_count,omitempty"`
 	// Unless this is zero, no revision from it up to that of the response lies within a restore, despite is_intermediate.
 	MinConsistentRevision int64 `protobuf:"varint,22,opt,name=min_consistent_revision,json=minConsistentRevision,proto3" json:"min_consistent_revision,omitempty"`

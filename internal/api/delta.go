@@ -102,6 +102,9 @@ func (s *deltaServer) Subscribe(stream deltapb.Delta_SubscribeServer) error {
 	current.guard, current.authorizer.guard = newMigrationGuard(s.Backend.GetStore()), getAccessGuard(ctx)
 	current.stripes = s.stripeRegistry.addSubscription(ctx, cancel)
 	current.omitsValues = rpcmeta.HasKey(ctx, rpcmeta.OmitValuesKey)
+	if current.omitsValues { // Its stripes follow, and other proxies must not move here meanwhile.
+		s.stripeRegistry.countSubscription(current.stripes)
+	}
 	current.liveStream = s.dispatcher.newLiveStream(ctx, current.queueResponse)
 	defer func() {
 		if current.subscription != nil {
@@ -125,6 +128,7 @@ func (s *deltaServer) Subscribe(stream deltapb.Delta_SubscribeServer) error {
 		select {
 		case <-wake:
 		case <-current.handlerWake:
+		case <-s.stripeRegistry.getCount().replaced:
 		case received = <-requests:
 		case confirmedBarrierID = <-current.confirmedBarriers:
 		case _, isHeartbeatDue = <-heartbeats.C:
@@ -386,7 +390,7 @@ type serverState struct {
 func (s *subscriber) takeStateChange() *deltapb.ServerState {
 	member := s.Backend.GetStatus()
 	state := serverState{
-		member.ClusterID, member.MemberID, member.LeaderID, member.Term, member.HopCount, uint32(s.stripeRegistry.stripedCount.Load()),
+		member.ClusterID, member.MemberID, member.LeaderID, member.Term, member.HopCount, uint32(s.stripeRegistry.getCount().value),
 		member.ProxyPath, member.ShedsClients, s.Backend.GetStore().GetBoundaries(), 0,
 	}
 	if s.Proxy == nil {

@@ -33,8 +33,39 @@ var (
 type stripeRegistry struct {
 	// sets maps a token to its *stripeSet.
 	sets sync.Map
-	// stripedCount is deltapb.ServerState.StripedCount.
-	stripedCount atomic.Int32
+	// count is nil until its first use.
+	count atomic.Pointer[stripedCount]
+}
+
+// stripedCount is one value of deltapb.ServerState.StripedCount. replaced is closed at the next.
+type stripedCount struct {
+	value    int
+	replaced chan struct{}
+}
+
+func (r *stripeRegistry) getCount() *stripedCount {
+	if r.count.Load() == nil {
+		r.count.CompareAndSwap(nil, &stripedCount{replaced: make(chan struct{})})
+	}
+	return r.count.Load()
+}
+
+func (r *stripeRegistry) addToCount(addend int) {
+	for {
+		previous := r.getCount()
+		if r.count.CompareAndSwap(previous, &stripedCount{previous.value + addend, make(chan struct{})}) {
+			close(previous.replaced)
+			return
+		}
+	}
+}
+
+// countSubscription includes set in the count until its subscription ends. It ignores a repeated call.
+func (r *stripeRegistry) countSubscription(set *stripeSet) {
+	if !set.isCounted.Swap(true) {
+		r.addToCount(1)
+		context.AfterFunc(set.ctx, func() { r.addToCount(-1) })
+	}
 }
 
 // stripeSet holds the stripes of one subscription, which ends with any of them.
@@ -42,8 +73,8 @@ type stripeSet struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	// isStriped is set by the first stripe.
-	isStriped atomic.Bool
-	streams   [deltapb.MaxStripeCount]atomic.Pointer[grpcserver.Stream]
+	isStriped, isCounted atomic.Bool
+	streams              [deltapb.MaxStripeCount]atomic.Pointer[grpcserver.Stream]
 	// nextIndex requires the mutex of the subscription's liveStream.
 	nextIndex uint32
 }
@@ -71,10 +102,8 @@ func (r *stripeRegistry) serveStripe(ctx context.Context, name string) error {
 		return errNoSubscription
 	}
 	defer set.cancel(errStripeEnded)
-	if !set.isStriped.Swap(true) {
-		r.stripedCount.Add(1)
-		defer r.stripedCount.Add(-1)
-	}
+	set.isStriped.Store(true)
+	r.countSubscription(set)
 	select {
 	case <-ctx.Done():
 	case <-set.ctx.Done():

@@ -84,6 +84,11 @@ func (l *FailoverClient) waitForFasterSession(ctx context.Context, stop <-chan s
 		if delay = AttemptInterval; !current.isSlow() {
 			continue
 		}
+		for _, standby := range l.standbys.listAlternatives(current) {
+			if standby.answersProbe() && l.standbys.takeSession(standby) {
+				return standby
+			}
+		}
 		endpoints := l.config.ListEndpoints()
 		for _, index := range rand.Perm(len(endpoints)) {
 			if endpoints[index] == current.Endpoint {

@@ -61,6 +61,8 @@ type Session struct {
 	callCount atomic.Int64
 	// isIntermediate is that flag of the last heartbeat.
 	isIntermediate atomic.Bool
+	// slowTime is when the server last reported that it is slow, or nil.
+	slowTime atomic.Pointer[time.Time]
 	// hasSubscribed is set by OpenSubscription.
 	hasSubscribed atomic.Bool
 	// isServerStopping reports that a graceful stop has ended the heartbeats.
@@ -144,6 +146,9 @@ func (s *Session) receiveHeartbeat(heartbeats deltapb.Delta_SubscribeClient) err
 		return fmt.Errorf("the server is %d proxies away from a member; check the endpoints for a cycle", state.HopCount)
 	case state != nil:
 		s.state.Store(state)
+	}
+	if s.isSlow() {
+		s.slowTime.Store(new(time.Now()))
 	}
 	s.isIntermediate.Store(response.GetIsIntermediate())
 	s.recordBarrier(response.GetBarrierId())

@@ -11,8 +11,10 @@ const (
 	// A server's load is subscriptionLoad for each subscription with stripes, plus leaderLoad if it is the leader.
 	subscriptionLoad = 2
 	leaderLoad       = 1
-	// A busy link compares the servers after a random part of maxSpreadDelay, so that two rarely move at once.
-	maxSpreadDelay = time.Second
+	// A busy link moves once another server has had less load for minSpreadDelay plus a random part of maxSpreadJitter. So a
+	// subscription that is being replaced attracts nobody, and two links rarely move at once.
+	minSpreadDelay  = time.Second
+	maxSpreadJitter = 2 * time.Second
 	// A busy link leaves a server that is silent for maxSilenceBeforeWrite, and then answers no probe within probeTimeout.
 	probeTimeout         = 70 * time.Millisecond
 	silenceCheckInterval = 10 * time.Millisecond
@@ -31,16 +33,38 @@ func (s *Session) getLoad() int {
 // waitForLessLoadedSession returns a session whose server has less load with this link than that of current has now, or
 // nil once stop is closed. Only a busy link moves: two of those can fill the network of a member, whatever the others do.
 func (l *FailoverClient) waitForLessLoadedSession(stop <-chan struct{}, current *Session) *Session {
-	for {
+	var moveTime time.Time
+	for l.waitUntilBusy(stop, AttemptInterval) {
+		candidates := slices.DeleteFunc(l.standbys.listAlternatives(current), func(candidate *Session) bool {
+			return candidate.getLoad()+subscriptionLoad >= current.getLoad() || isWithin(&candidate.slowTime, l.config.FailbackDelay)
+		})
+		switch {
+		case len(candidates) == 0:
+			moveTime = time.Time{}
+		case moveTime.IsZero():
+			moveTime = time.Now().Add(minSpreadDelay + rand.N(maxSpreadJitter))
+		case time.Now().After(moveTime):
+			// The load can change during the probe.
+			best := candidates[0]
+			if best.answersProbe() && best.getLoad()+subscriptionLoad < current.getLoad() && l.standbys.takeSession(best) {
+				return best
+			}
+			moveTime = time.Time{}
+		}
+	}
+	return nil
+}
+
+// waitUntilBusy returns true after at least delay, once the link is busy, or false once stop is closed.
+func (l *FailoverClient) waitUntilBusy(stop <-chan struct{}, delay time.Duration) bool {
+	for ; ; delay = silenceTimeout / 2 {
 		select {
 		case <-stop:
-			return nil
-		case <-time.After(AttemptInterval + rand.N(maxSpreadDelay)):
+			return false
+		case <-time.After(delay):
 		}
-		candidates := l.standbys.listAlternatives(current)
-		if len(candidates) > 0 && l.wasBusyWithin(silenceTimeout) && candidates[0].getLoad()+subscriptionLoad < current.getLoad() &&
-			candidates[0].answersProbe() && l.standbys.takeSession(candidates[0]) {
-			return candidates[0]
+		if l.wasBusyWithin(busyHoldTime) {
+			return true
 		}
 	}
 }
@@ -48,16 +72,7 @@ func (l *FailoverClient) waitForLessLoadedSession(stop <-chan struct{}, current 
 // waitForResponsiveSession returns a standby session once the server of current has been silent for about 100 ms, or nil
 // once stop is closed. A busy link cannot wait for silenceTimeout: each millisecond adds to its backlog of events.
 func (l *FailoverClient) waitForResponsiveSession(stop <-chan struct{}, current *Session) *Session {
-	for delay := AttemptInterval; ; {
-		select {
-		case <-stop:
-			return nil
-		case <-time.After(delay):
-		}
-		if delay = silenceTimeout / 2; !l.wasBusyWithin(busyHoldTime) {
-			continue
-		}
-		delay = silenceCheckInterval
+	for l.waitUntilBusy(stop, silenceCheckInterval) {
 		receiveTime := current.liveness.receiveTime.Load()
 		ctx, cancel := context.WithTimeout(current.Context, probeTimeout)
 		err := current.waitUntilResponsive(ctx)
@@ -72,6 +87,7 @@ func (l *FailoverClient) waitForResponsiveSession(stop <-chan struct{}, current 
 			return candidates[index]
 		}
 	}
+	return nil
 }
 
 // answersProbe reports whether the server sends anything within probeTimeout.
