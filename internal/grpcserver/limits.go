@@ -32,6 +32,9 @@ const (
 	maxSettingsBurst     = 1000
 	// smallMessageBytes is the largest request that needs no reservation, and that an InlineHandler receives.
 	smallMessageBytes = 16 << 10
+	// The buffer of an arriving message has up to partialGrowthFactor times the received bytes, so one frame allocates
+	// all of a proxy's batch of writes.
+	partialGrowthFactor = 20
 	// unchargedMetadataBytes of each call are bounded only by maxCallCount.
 	unchargedMetadataBytes = 1 << 10
 	// messageOverheadBytes is charged for each queued message, which may be empty.

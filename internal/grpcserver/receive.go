@@ -117,7 +117,7 @@ func (s *Stream) consumeData(data []byte) (remaining []byte, err error) {
 	// A small unary request within one frame needs no copy if it is handled inline.
 	isBorrowed := partBytes == sizeBytes
 	if !isBorrowed {
-		err = s.appendPart(content)
+		err = s.appendPart(content, sizeBytes)
 		content = s.partial
 	}
 	if err != nil || len(content) < sizeBytes {
@@ -160,12 +160,17 @@ func (s *Stream) releaseReservation() {
 	}
 }
 
-func (s *Stream) appendPart(part []byte) error {
-	s.partial = append(s.partial, part...)
-	if s.releaseRequest != nil {
-		return nil
+// appendPart adds to a message of messageBytes. It charges the capacity that it allocates, which is messageBytes in the end.
+func (s *Stream) appendPart(part []byte, messageBytes int) error {
+	if requiredBytes := len(s.partial) + len(part); requiredBytes > cap(s.partial) {
+		capacity := min(partialGrowthFactor*requiredBytes, messageBytes)
+		if err := s.chargeInput(capacity - cap(s.partial)); err != nil {
+			return err
+		}
+		s.partial = append(make([]byte, 0, capacity), s.partial...)
 	}
-	return s.chargeInput(len(part))
+	s.partial = append(s.partial, part...)
+	return nil
 }
 
 func (s *Stream) chargeInput(sizeBytes int) error {

@@ -146,8 +146,8 @@ func (a *applier) deleteRange(keys kv.Range) (deletedCount int64, err error) {
 	wasOversized := a.isOversized
 	query := storage.KeyQuery{Keys: keys, Revision: a.revision, WithValues: !wasOversized}
 	err = a.getReader().ScanKeys(query, func(version *kv.KeyValue) bool {
-		if !wasOversized {
-			// The observer retains the event.
+		if !wasOversized && !keys.IsSingleKey() {
+			// The observer retains the event. A scan reuses its buffers, but the version of a single key is a result of Get.
 			clone := cloneVersion(version)
 			version = &clone
 		}
