@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/pprof"
 	"slices"
 	"strings"
@@ -142,6 +143,10 @@ func setDefault[Value any](flags *pflag.FlagSet, name string, variable *Value, v
 	}
 }
 
+// apiServerHeapBytes of untouched memory stand for an API server's cache. With only its own small heap, a generator that
+// uses clientv3 would collect garbage most of the time. See journal/large-write-cost.md.
+const apiServerHeapBytes = 1 << 30
+
 func (b *benchmark) runWorkload(command *cobra.Command, script scenario.Script) error {
 	err := b.resolveFlags(command.Flags(), script)
 	if err != nil {
@@ -149,6 +154,9 @@ func (b *benchmark) runWorkload(command *cobra.Command, script scenario.Script) 
 	}
 	if b.load.AcceptsGzip && b.load.Client == load.StockClient {
 		load.RegisterGzip()
+	}
+	if b.load.IsControlPlane() && b.load.Client == load.StockClient {
+		defer runtime.KeepAlive(make([]byte, apiServerHeapBytes))
 	}
 	b.load.Logger = newLogger(command)
 	b.target.Logger, b.target.RelaysPeers = b.load.Logger, script.PartitionsPeers
