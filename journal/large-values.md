@@ -112,6 +112,6 @@ the pending writes are often all small, or none. `large-cluster` at 16,000 write
 | The headers' exemption also follows the last 4,096 writes | 70, 69 | 73, 73 |
 | **So does the queue** | 99, 100 | 83, 81 |
 
-The Leases' p99 is still 2.4 to 3.5 s, because their connections get no larger share of the readers' time.
+The Leases' p99 is still 2.4 to 3.5 s, because their connections get no larger share of the readers' time. [That came later](large-write-cost.md#node-leases-on-a-member-that-lacks-processors).
 
 The first such comparison was void: when all Leases were busy, the generator drew another kind, so a slow server got more Pods.

@@ -34,7 +34,7 @@ type CallLimiter struct {
 	yieldMutex       sync.Mutex // Guards wasReaderDelayed.
 	wasReaderDelayed bool
 	// hadSmallBacklog is set if small writes have accumulated in a socket since the last yield. favorsSmallWrites is set
-	// until the next yield if the readers were also delayed. See journal/large-values.md.
+	// until the next yield if the readers were also delayed. See journal/large-write-cost.md.
 	hadSmallBacklog, favorsSmallWrites atomic.Bool
 	largeCallCount                     atomic.Int64
 }
