@@ -57,7 +57,9 @@ The first move off a slow member also took away its link, which overloaded the o
 
 A busy proxy moves after 95 ms of silence if another member answers a probe. It moved 134 and 141 ms after a pause began, instead of a second. Its writes in flight still wait for that second and then have an unknown outcome: 92 and 62 in those runs.
 
-| Option for those writes | Objection |
+Writes that were still queued in the proxy move with it. They used to wait for the results of the member that it had left.
+
+| Option for the sent writes | Objection |
 |---|---|
 | Fail them after 200 ms | Every stall of 0.2 to 1 s, which steal time causes, would turn slow writes into errors |
 | Repeat a compare-and-swap on the new member | It is safe, but if the first copy was applied, the failed comparison does not tell whose write won |

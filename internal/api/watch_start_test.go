@@ -24,3 +24,14 @@ func TestLaggingMemberCatchesUpBeforeItJudgesDistantStart(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, response.Events, 1)
 }
+
+func TestWatcherOfProxyStartsAfterTheRevisionsThatItHasReturned(t *testing.T) {
+	proxy := &laggingProxy{}
+	server := startTestServer(t, api.Config{Proxy: proxy, Forwarder: proxy})
+	_, err := server.kv.Range(server.ctx, &pb.RangeRequest{Key: []byte("a"), Serializable: true})
+	require.NoError(t, err)
+	// Only a barrier brings the upstream server of the subscription to the revision of that forwarded read.
+	server.backend.catchUp.Store(new(func() { require.NoError(t, server.backend.store.JumpRevision(upstreamRevision)) }))
+	server.openWatchStream(server.ctx, t)
+	require.GreaterOrEqual(t, int64(server.backend.store.GetRevision()), int64(upstreamRevision))
+}

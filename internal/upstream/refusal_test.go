@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 func TestCongestedTxnStreamRefusesCommandsUntilBatchIsSent(t *testing.T) {
@@ -61,4 +62,20 @@ func TestSendWindowGrowsWithDistanceButNotWithQueueing(t *testing.T) {
 		require.Equal(t, expectedCount, window.getMaxCount(now))
 		require.Equal(t, maxSentTxnCount, window.getMaxCount(now.Add(time.Minute)))
 	}
+}
+
+func TestOnlyUnsentTxnsLeaveReplacedSession(t *testing.T) {
+	stream := &txnStream{maxUnsentBytes: minUnsentBytes, wake: make(chan struct{}, 1), pending: map[uint64]chan<- txnResult{}}
+	results := make(chan txnResult, maxSentTxnCount+2)
+	for range cap(results) {
+		_, err := stream.addTxn(nil, nil, []byte("command"), time.Now(), results)
+		require.NoError(t, err)
+	}
+	stream.takeBatch()
+	stream.returnUnsent()
+	require.Len(t, results, 2)
+	require.ErrorIs(t, (<-results).err, status.ErrWriteNotSent)
+	require.Len(t, stream.pending, maxSentTxnCount)
+	stream.deliverResults([]*deltapb.TxnResult{{Id: 1}})
+	require.Empty(t, stream.takeBatch().Txns)
 }

@@ -187,6 +187,7 @@ func (s *txnStream) wakeSender() {
 func (s *txnStream) runStream(session *Session) {
 	stream, err := session.ExecuteTxns(context.WithoutCancel(session.Context))
 	if err == nil {
+		context.AfterFunc(session.Context, s.returnUnsent)
 		go s.sendBatches(stream)
 	}
 	for err == nil {
@@ -245,12 +246,25 @@ func (s *txnStream) deliverResults(results []*deltapb.TxnResult) {
 	}
 }
 
-func (s *txnStream) failPending(streamErr error) {
+// returnUnsent lets the queued transactions move to the next session, instead of waiting for the results of a slow server.
+func (s *txnStream) returnUnsent() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.failUnsent()
+}
+
+// failUnsent requires s.mutex.
+func (s *txnStream) failUnsent() {
 	for _, txn := range s.unsent {
 		s.finishTxn(txn.Id, txnResult{err: status.ErrWriteNotSent})
 	}
+	s.unsent, s.unsentBytes, s.clientBytes = nil, 0, nil
+}
+
+func (s *txnStream) failPending(streamErr error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.failUnsent()
 	if !errors.Is(streamErr, status.ErrWriteNotSent) {
 		streamErr = rpctypes.ErrGRPCTimeoutDueToConnectionLost
 	}
@@ -258,7 +272,7 @@ func (s *txnStream) failPending(streamErr error) {
 		s.finishTxn(id, txnResult{err: streamErr})
 	}
 	close(s.wake)
-	s.unsent, s.pending = nil, nil
+	s.pending = nil
 }
 
 // finishTxn requires s.mutex.
