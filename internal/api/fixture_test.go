@@ -200,7 +200,7 @@ func startTestServerOn(t *testing.T, config api.Config, engine storage.Engine) *
 	backend := newLocalBackend(t, engine)
 	config.Backend, config.Member = backend, backend
 	if proxy, isProxy := config.Proxy.(*laggingProxy); isProxy {
-		proxy.backend = backend
+		proxy.backend, config.Member = backend, nil
 	}
 	server := api.NewServer(config)
 	server.GRPC.HTTPHandler = server.Gateway
