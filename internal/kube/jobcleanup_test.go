@@ -95,6 +95,14 @@ func TestRecreatedJobRespectsHistoryLimit(t *testing.T) {
 	require.Empty(t, readObject[*corev1.ConfigMap](f, reportKey).OwnerReferences)
 }
 
+func TestRecreationOfCompletedJobListsItsTTL(t *testing.T) {
+	f := startFixture(t)
+	j := f.createJob(batchv1.JobSpec{Completions: new(int32(1)), TTLSecondsAfterFinished: new(int32(0))})
+	j.putStatus(batchv1.JobStatus{Succeeded: 1})
+	f.deletePrefix(j.key)
+	requireDecision(t, f.makePlan(client.SelectKey(j.key), undelete), kube.ActionCreate, "0 seconds later its ttlSecondsAfterFinished")
+}
+
 func TestRestoreOfExpiredTTLListsDeletionOfJob(t *testing.T) {
 	f := startFixture(t)
 	j, revision := f.createExpiredJob()

@@ -12,7 +12,7 @@ It is a conflict, by the checks of a prune, if one is excluded or has a dependen
 `kubectl rewind` also asks its server for hidden dependents of those Jobs, but cannot name a Job that its user may not list.
 
 **The same mistake elsewhere.** A finished Job that was recreated for its data could exceed the limit of a live CronJob. It is now skipped, and its data is recreated
-without it, as after an expired time to live.
+without it, as after an expired time to live. The row of a recreated Job whose results complete it says that its time to live will delete it with its dependents.
 
 **What failed.** The first version recreated such a Job, and listed or refused the deletion of the older, live one. The oracle objected to that conflict
 (filtered 53013957), and an undelete should delete nothing.

@@ -90,6 +90,13 @@ func restartJobDeadline(step *plan.Step, recreated *kube.Document, now time.Time
 func (e *Evaluation) resumeJob(step *plan.Step, recreated *kube.Document) {
 	e.keepProgress(step, recreated)
 	restartJobDeadline(step, recreated, e.now)
+	job := kube.ConvertObject[batchv1.Job](recreated.DecodeObject(step.Key))
+	succeededCount := int(job.Status.Succeeded) + len(getUncountedPods(&job.Status).Succeeded)
+	if ttlSeconds := job.Spec.TTLSecondsAfterFinished; ttlSeconds != nil && !hasJobOutcome(job) &&
+		job.Spec.Completions != nil && succeededCount >= int(*job.Spec.Completions) {
+		step.AddDetail("its results complete it, and %d seconds later its ttlSecondsAfterFinished deletes it with all that it owns",
+			*ttlSeconds)
+	}
 }
 
 // classifyJob sets the status with which an absent Job is recreated, and omits one that nothing needs any more.

@@ -217,7 +217,7 @@ func classifyClaim(p *plan.Planner, claim *plan.Step) {
 // getPlannedVersion returns the version that the plan gives to the live StatefulSet set, or else its last one.
 func getPlannedVersion(p *plan.Planner, set *graph.Incarnation) *kube.Entry {
 	for _, step := range p.ListCandidates(set.Key) {
-		if step.ReplacesLive && step.Incarnation.GetLast() == set && step.Source.GetObject() != nil &&
+		if (step.Overwrites || step.ReplacesLive && step.Incarnation.GetLast() == set) && step.Source.GetObject() != nil &&
 			step.Source.GetController() == nil {
 			return step.Source
 		}

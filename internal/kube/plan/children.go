@@ -29,12 +29,13 @@ func (p *Planner) addChildren(parent *Step, baseRevision int64) {
 	parent.hasChildrenAdded = true
 	for _, child := range parent.Deleted.ListCascadeChildren() {
 		if !p.isReversibleChild(parent.Deleted, child.Incarnation, baseRevision) {
+			p.recordInheritedBase(child, baseRevision)
 			continue
 		}
 		if next := parent.Deleted.Next; next != nil && child.DeletionRevision > next.CreateRevision {
 			continue
 		}
-		revision := baseRevision
+		revision := min(baseRevision, cmp.Or(p.inheritedBases[child.Incarnation], baseRevision))
 		if child.Relation == graph.Consumer {
 			revision = child.BaseRevision // Its deletion can belong to a later cascade.
 		} else if (!parent.IsAbsent() || p.isNameTaken(parent)) && child.Relation == graph.Container {
@@ -57,6 +58,23 @@ func (p *Planner) addChildren(parent *Step, baseRevision int64) {
 			step.Parents = append(step.Parents, parent)
 		}
 		p.addChildren(step, revision)
+	}
+}
+
+// recordInheritedBase passes baseRevision through child to its descendants, if a restore has recreated child. Those that
+// are still absent then get the same values in a repeated command as in the first one.
+func (p *Planner) recordInheritedBase(child graph.Link, baseRevision int64) {
+	if child.Relation == graph.Consumer || !child.IsCascaded || child.DeletionRevision <= baseRevision ||
+		p.inheritedBases[child.Incarnation] != 0 {
+		return
+	}
+	if p.inheritedBases[child.Incarnation] = baseRevision; child.Next == nil {
+		return
+	}
+	for _, descendant := range child.Children {
+		if descendant.DeletionRevision < child.Next.CreateRevision {
+			p.recordInheritedBase(descendant, baseRevision)
+		}
 	}
 }
 
@@ -234,7 +252,8 @@ func (p *Planner) completeStep(step *Step) {
 			step.Rule = RuleOmission
 		}
 		// A prune of the newer object would free the name, and so change the plan for the older one's children.
-		if holder := p.Graph.FindLive(step.Key); p.Request.Prune && step.IsSelected && p.isNameTaken(step) &&
+		isKeySelected := slices.ContainsFunc(p.candidatesByKey[step.Key], func(other *Step) bool { return other.IsSelected })
+		if holder := p.Graph.FindLive(step.Key); p.Request.Prune && isKeySelected && p.isNameTaken(step) &&
 			kube.FindEntryExclusion(step.Ref, holder.GetLastVersion()) == "" {
 			step.SetFinalAction(kube.ActionConflict, "%s; delete that one first, or exclude it", reasonNameTaken)
 		}
@@ -264,7 +283,7 @@ func (p *Planner) completeStep(step *Step) {
 	step.MayLoseOwners = step.MayLoseOwners || step.IsReversed() && step.survivesSourceOwners() ||
 		slices.ContainsFunc(step.Consumers, func(consumer *Step) bool { return !consumer.isDisplaced })
 	if step.IsReversed() {
-		step.OtherOwners = step.listOtherOwners()
+		step.OtherOwners = p.listOtherOwners(step)
 	}
 	if !step.IsAbsent() {
 		return
@@ -302,7 +321,7 @@ func (p *Planner) isCachedAsAbsent(owner *graph.Incarnation) bool {
 }
 
 // listOtherOwners returns the OtherOwners of a step that IsReversed.
-func (s *Step) listOtherOwners() (owners []*graph.Incarnation) {
+func (p *Planner) listOtherOwners(s *Step) (owners []*graph.Incarnation) {
 	// Rule 4 reads the owners at the deletion, unless a revision or a recreated parent asks for an ownerless source.
 	needsOwner := len(s.Source.ListOwners()) > 0 || s.Rule == RuleUndelete && len(s.Parents) == 0 && s.IsAbsent()
 	for _, parent := range s.Deleted.Parents {
@@ -310,6 +329,11 @@ func (s *Step) listOtherOwners() (owners []*graph.Incarnation) {
 		// the source.
 		if len(s.Source.ListOwners()) > 0 && parent.Relation == graph.FormerOwner && parent.Next != nil &&
 			parent.Next.CreateRevision < s.Deleted.DeletionRevision {
+			continue
+		}
+		// The holder that an absent owner overwrites stands for it only toward the children that were deleted with it.
+		if owner := p.byObject[parent.GetFirst()]; p.Request.OverwriteRecreated && owner != nil && owner.Overwrites &&
+			!slices.Contains(s.Parents, owner) {
 			continue
 		}
 		// The source of a cancellation is the live version, which can have lost any of these references.

@@ -72,6 +72,8 @@ type Planner struct {
 	byObject        map[*graph.Incarnation]*Step
 	// steps holds the candidate that each key has been given to, from resolveNames on.
 	steps map[string]*Step
+	// inheritedBases holds the results of recordInheritedBase.
+	inheritedBases map[*graph.Incarnation]int64
 	// cachedOwners holds the results of isCachedAsAbsent, which each dependent of an object needs.
 	cachedOwners map[*graph.Incarnation]bool
 }
@@ -79,7 +81,8 @@ type Planner struct {
 // MakePlan applies the rules to request.
 func MakePlan(g *graph.Graph, request kube.Request, adapters Adapters, now time.Time) Plan {
 	p := &Planner{
-		Graph: g, Request: request, Now: now, cachedOwners: map[*graph.Incarnation]bool{},
+		Graph: g, Request: request, Now: now,
+		inheritedBases: map[*graph.Incarnation]int64{}, cachedOwners: map[*graph.Incarnation]bool{},
 		candidatesByKey: map[string][]*Step{}, byObject: map[*graph.Incarnation]*Step{}, steps: map[string]*Step{},
 	}
 	callAdapter := func(function func(*Planner, *Step), step *Step) {

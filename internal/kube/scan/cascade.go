@@ -271,7 +271,7 @@ func (s *scanner) readReplacedVersions(
 	s.executeReads(ctx, reads)
 }
 
-// readDroppedReferences reads the later versions of a removed object that lost an owner reference after a known
+// readDroppedReferences reads the later versions of a deleted object that lost an owner reference after a known
 // one. Only the write that dropped it shows whether the garbage collector did so.
 func (s *scanner) readDroppedReferences(ctx context.Context) {
 	var versions []*kube.Entry
@@ -287,7 +287,7 @@ func (s *scanner) readDroppedReferences(ctx context.Context) {
 			if object.Ref.Path != kube.PathPods {
 				newest = object.GetLastVersion() // The reference can have been added and dropped again.
 			}
-			if object.IsRemoved() && newest.Version > earlier.Version+1 &&
+			if object.DeletionRevision != 0 && newest.Version > earlier.Version+1 &&
 				slices.ContainsFunc(earlier.ListOwners(), isDropped) {
 				versions, minRevision = append(versions, newest), min(minRevision, earlier.ModRevision)
 			}

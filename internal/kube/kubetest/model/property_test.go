@@ -125,6 +125,12 @@ func TestFormerlyWrongPlans(t *testing.T) {
 		{"UnreadVersionCachesNoUID", model.Racing, 52008766},
 		{"RecreatedFormerOwnerCountsForOwnerlessSource", model.ConcurrentFiltered, 53003522},
 		{"RecreatedJobDisplacesNoFinishedJob", model.Filtered, 53013957},
+		{"OverwrittenOwnerKeepsOnlyItsChildren", model.Filtered, 54032795},
+		{"UnprunedHolderOfChildIsConflict", model.Reverted, 54038728},
+		{"RepetitionInheritsBaseThroughSelectedOwners", model.Sequential, 54031084},
+		{"RepetitionInheritsBaseThroughContent", model.Sequential, 54044757},
+		{"ClaimFollowsOverwrittenReplicaCount", model.ConcurrentFiltered, 54010610},
+		{"CancellationMakesNoFormerOwner", model.ConcurrentFiltered, 56006033},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			if run := model.RunSeed(test.scenario, test.seed, modeladapter.PlanRewind); run.Violation != nil {
@@ -141,11 +147,13 @@ func TestRepetitionLeavesClaimToOverwrittenStatefulSet(t *testing.T) {
 	require.True(t, hasTwin(model.ConcurrentFiltered, run), run.Violation)
 }
 
-// openViolations has the seeds of the open histories of journal/rewind-oracle.md.
+// openViolations has the seeds of the open histories of journal/bugs/rewind-open-seeds.md.
 var openViolations = map[model.Scenario][]uint64{
 	model.Sequential:         {33051023},
 	model.Racing:             {33013121, 42009749, 42029382},
 	model.ConcurrentFiltered: {42307520, 42309235},
+	model.Filtered:           {54004309, 54020840},
+	model.Incident:           {54011732},
 }
 
 func TestOpenViolations(t *testing.T) {
@@ -155,7 +163,7 @@ func TestOpenViolations(t *testing.T) {
 				"the expected failure of %s seed %d did not occur: move it to TestFormerlyWrongPlans", scenario, seed)
 		}
 	}
-	t.Skip("expected failure: rare plans omit or revive an object, lose it to a controller, refuse needlessly or write again when repeated")
+	t.Skip("expected failure: the oracle objects to rare plans whose history has another intent, whose Job expires, or for whose conflict it knows no cause")
 }
 
 // TestOracleDetectsEditedPlans breaks the results of the planner, which needs no build, unlike a planted bug.
