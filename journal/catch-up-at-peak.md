@@ -66,6 +66,15 @@ skipped for 2 s. In the simulation, a backlog that takes one link 4 s arrives wi
 We guessed that 128 MiB of retained log was too little, since a restart after a few seconds needs a snapshot. It stays: that snapshot moves only the files that are new,
 also while expiry runs, and was faster than the log (1.8 s for 8 s of absence, against 6 s for 9 s).
 
+## Too greedy across machines
+
+On separate machines at 29,000 writes/s, the first version of all this received 400 to 580 MB/s. Its sources sent 500 to 690, where about 350 is free of losses, so writes took 2 to 11 s and
+up to 175,000 were refused. Our namespaces had hidden that: HTB queues each connection fairly, and loses nothing. The sources' share of background work did not help. Its floor applied to each
+source, and it lifts when no write completes.
+
+The receiver now limits the sum, for pulls and snapshots alike. It starts at 225 MB/s, which is 75 for each of three sources and gains over a second each second, and goes faster only while
+no probe queues for 15 ms. The table above precedes this limit.
+
 ## Forwarding while behind
 
 A member forwards writes and point reads from 80 ms after a majority has applied an entry that it lacks. The members' probes carry the applied index for that, so a delay that all
@@ -75,3 +84,6 @@ The first version had two faults, which are the 350 ms and the refusals above. C
 they now take turns for a second. And the pause of busy connections for a delayed apply, 300 ms, also held those of Node Leases.
 
 A forwarded write is acknowledged before its member has applied it. Serializable reads already waited for that; a watch from now on, Status and HashKV now do too.
+
+The price is that such a write is outside its member's proposal queue. If the receiving member fails, its outcome is unknown, where a local proposal would have been repeated.
+Keeping the proposal's identity through the relay would close that, and was not built.

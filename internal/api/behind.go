@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
@@ -57,6 +58,11 @@ func (i *interceptor) tryForwardWhileBehind(
 	response, err = i.forwardInOrder(ctx, method, request)
 	if errors.Is(err, status.ErrWriteNotSent) || isReadRequest(request) && grpcstatus.Code(err) == codes.Unavailable {
 		return nil, false, nil
+	}
+	if grpcstatus.Code(err) == codes.Unavailable {
+		if _, isKnown := errors.AsType[rpctypes.EtcdError](rpctypes.Error(err)); !isKnown {
+			err = rpctypes.ErrGRPCTimeoutDueToConnectionLost
+		}
 	}
 	return response, true, err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -371,4 +372,16 @@ func TestCallsOnOwnDataFollowForwardedWrite(t *testing.T) {
 			require.EqualValues(t, written.Header.Revision, behind.backend.GetStore().GetRevision())
 		})
 	}
+}
+
+func TestMemberThatIsBehindReportsLostReceiverAsTimeout(t *testing.T) {
+	behind, current, _ := startBehindServer(t)
+	isStopped := make(chan struct{})
+	defer close(isStopped)
+	current.backend.beforeCommit.Store(new(func() {
+		go current.GRPC.Stop()
+		<-isStopped
+	}))
+	_, err := behind.kv.Put(behind.ctx, &pb.PutRequest{Key: []byte("a")})
+	require.ErrorIs(t, err, rpctypes.ErrGRPCTimeoutDueToConnectionLost)
 }

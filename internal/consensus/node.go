@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/voskar-cloud/revstore/internal/consensus/absence"
+	"github.com/voskar-cloud/revstore/internal/consensus/catchup"
 	"github.com/voskar-cloud/revstore/internal/consensus/clocksync"
 	"github.com/voskar-cloud/revstore/internal/consensus/election"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
@@ -105,6 +106,7 @@ type Node struct {
 	checkpoints  checkpointState
 	pins         logPins
 	fetch        fetchState
+	rateLimit    catchup.RateLimit
 	pull         pullState
 	ticks        tickState
 	checked      checkedState

@@ -34,6 +34,8 @@ type pullState struct {
 	term   uint64
 }
 
+func (s pullState) isActive() bool { return s.puller != nil && s.puller.GetQueuedCount() > 0 }
+
 // entryRequest is a control.EntryRequest of member requesterID.
 type entryRequest struct {
 	catchup.Range
@@ -81,7 +83,7 @@ func (n *Node) getPuller() *catchup.Puller {
 // as an empty append if it is a reference.
 func (n *Node) tryQueueAppend(request *raftpb.Message) (isQueued bool) {
 	isReference := len(request.GetContext()) == referenceBytes
-	if !isReference && (n.pull.puller == nil || n.pull.puller.GetQueuedCount() == 0) {
+	if !isReference && !n.pull.isActive() {
 		return false
 	}
 	n.drainReady()
@@ -107,8 +109,8 @@ func (n *Node) tryQueueAppend(request *raftpb.Message) (isQueued bool) {
 
 // sendEntryRequests also runs in each tick.
 func (n *Node) sendEntryRequests() {
-	if puller := n.getPuller(); puller != nil && puller.GetQueuedCount() > 0 {
-		puller.SendRequests(n.now, n.listFollowerSources(), n.leaderID, func(sourceID uint64, requested catchup.Range) {
+	if puller := n.getPuller(); n.pull.isActive() {
+		puller.SendRequests(n.now, n.rateLimit.GetRate(), n.listFollowerSources(), n.leaderID, func(sourceID uint64, requested catchup.Range) {
 			n.sendControl(sourceID, control{EntryRequest: &requested})
 		})
 	}

@@ -51,6 +51,7 @@ type fetchState struct {
 }
 
 func (n *Node) tickFetch() {
+	n.tickRateLimit()
 	n.sendEntryRequests()
 	if n.fetch.minIndex != 0 {
 		n.fetchSignal.notify()

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/catchup"
 )
 
 const (
@@ -24,6 +26,24 @@ type FetchRateReporter interface {
 	// GetFetchProgress returns the totals of the bytes that FetchSnapshot has received, and of the time for which it has
 	// waited for them. It must not block.
 	GetFetchProgress() (receivedBytes int64, waitDuration time.Duration)
+}
+
+// FetchRateLimiter is a StateMachine whose FetchSnapshot keeps to a catchup.RateLimit.
+type FetchRateLimiter interface {
+	// SetFetchRate must not block.
+	SetFetchRate(bytesPerSecond float64)
+}
+
+// tickRateLimit paces the transfer of a snapshot, and the pull of entries.
+func (n *Node) tickRateLimit() {
+	if n.fetch.minIndex == 0 && !n.pull.isActive() {
+		n.rateLimit = catchup.RateLimit{}
+		return
+	}
+	n.rateLimit.UpdateRate(n.now, n.outliers.GetLinkDelay())
+	if limiter, isLimiter := n.config.StateMachine.(FetchRateLimiter); isLimiter {
+		limiter.SetFetchRate(n.rateLimit.GetRate())
+	}
 }
 
 // sourceRates compares the sources of one snapshot. Its zero value has tried none.

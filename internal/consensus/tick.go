@@ -69,7 +69,7 @@ func (n *Node) scheduleTick() {
 
 // isIdle reports whether a tick would neither retry anything soon nor change the status.
 func (n *Node) isIdle() bool {
-	return n.leaderID != raft.None && n.recovery.IsTrusted() && n.fetch.minIndex == 0 && len(n.dissemination.held) == 0 &&
+	return n.leaderID != raft.None && n.recovery.IsTrusted() && n.fetch.minIndex == 0 && !n.pull.isActive() && len(n.dissemination.held) == 0 &&
 		n.proposals.GetPendingCount() == 0 && n.GetStatus().AppliedIndex == n.lastIndex
 }
 

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/snapshot"
 )
@@ -31,7 +33,7 @@ func (m *machine) FetchSnapshot(ctx context.Context, sourceID, minIndex uint64) 
 	m.stagingMutex.Lock()
 	defer m.stagingMutex.Unlock()
 	defer func() { m.stagingExpiry = m.config.Clock.ReadMonotonic() + stagingRetention }()
-	ctx = snapshot.WithStallMeter(ctx, &m.fetchStall)
+	ctx = snapshot.WithRateLimiter(snapshot.WithStallMeter(ctx, &m.fetchStall), m.fetchLimiter)
 	request := snapshot.FetchRequest{
 		FS:               m.directory.fileSystem,
 		Source:           m.config.GetSnapshotSource(sourceID),
@@ -103,6 +105,12 @@ func (m *machine) GetFetchedState() []byte {
 	}
 	metadata, _ := decodeMetadata(*encoded) // FetchSnapshot reports the error.
 	return metadata.ConsensusState
+}
+
+var _ consensus.FetchRateLimiter = (*machine)(nil)
+
+func (m *machine) SetFetchRate(bytesPerSecond float64) {
+	m.fetchLimiter.SetLimit(rate.Limit(bytesPerSecond))
 }
 
 var _ consensus.FetchStallReporter = (*machine)(nil)

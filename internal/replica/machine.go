@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -56,6 +58,7 @@ type machine struct {
 	stagingMutex  sync.Mutex
 	stagingExpiry time.Duration
 	fetchStall    snapshot.StallMeter
+	fetchLimiter  *rate.Limiter
 	// fetchedMetadata belongs to the checkpoint that FetchSnapshot is transferring, and is otherwise nil.
 	fetchedMetadata atomic.Pointer[[]byte]
 	// shortageExpiry is the monotonic time until which hasSnapshotShortage is true.
@@ -65,6 +68,7 @@ type machine struct {
 // openMachine also returns the consensus state of the engine's checkpoint.
 func openMachine(config Config, dataDirectory directory, hub *watch.Hub) (*machine, []byte, error) {
 	m := &machine{config: config, directory: dataDirectory, stagingExpiry: config.Clock.ReadMonotonic() + stagingRetention}
+	m.fetchLimiter = snapshot.NewRateLimiter()
 	if err := snapshot.Recover(m.directory.fileSystem, m.directory.getStagingPath(), m.directory.getEnginePath()); err != nil {
 		return nil, nil, err
 	}

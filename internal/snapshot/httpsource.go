@@ -143,6 +143,9 @@ func (s *httpSession) ReadFile(ctx context.Context, file File, offset int64, con
 				return consumeErr
 			}
 			offset, attemptCount = offset+int64(buffer.Len()), 0
+			if consumeErr = waitForRate(ctx, buffer.Len()); consumeErr != nil {
+				return consumeErr
+			}
 		}
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 )
@@ -23,6 +24,8 @@ const (
 	exclusionDuration = 2 * time.Second
 	// With minFollowerCount sources among the followers, the leader's link is left to the current ones.
 	minFollowerCount = 2
+	// maxRateCredit is the unused time that is kept. It covers the gaps between the calls of SendRequests.
+	maxRateCredit = 20 * time.Millisecond
 )
 
 // Range names the entries after PreviousIndex, up to and including Last. Logs that share Last share all of them.
@@ -54,7 +57,11 @@ type Puller struct {
 	maxPendingCount int
 	queue           []*queuedAppend
 	sources         map[uint64]*source
-	latency         time.Duration
+	// latency and answerBytes are moving averages.
+	latency     time.Duration
+	answerBytes int
+	// nextRequestTime is when the earlier requests will have been answered at the permitted rate.
+	nextRequestTime time.Duration
 }
 
 // NewPuller returns a Puller that has at most maxPendingCount requests pending at each source.
@@ -110,6 +117,7 @@ func (p *Puller) HandleEntries(now time.Duration, sourceID, previousIndex uint64
 		p.recordLatency(p.sources[sourceID], now-queued.requestTime)
 	}
 	queued.message.Entries = entries
+	p.answerBytes += (proto.Size(queued.message) - p.answerBytes) / latencyWeight
 	p.endRequest(queued)
 	return false
 }
@@ -146,8 +154,11 @@ func (p *Puller) failRequest(now time.Duration, queued *queuedAppend) {
 	p.endRequest(queued)
 }
 
-// SendRequests repeats the requests that are overdue, and sends new ones while a source has room.
-func (p *Puller) SendRequests(now time.Duration, followerIDs []uint64, leaderID uint64, send func(sourceID uint64, requested Range)) {
+// SendRequests repeats the requests that are overdue, and sends new ones while a source has room and bytesPerSecond
+// permits.
+func (p *Puller) SendRequests(
+	now time.Duration, bytesPerSecond float64, followerIDs []uint64, leaderID uint64, send func(sourceID uint64, requested Range),
+) {
 	timeout := max(minTimeout, timeoutFactor*p.latency)
 	for _, queued := range p.queue {
 		if queued.sourceID != 0 && now-queued.requestTime >= timeout<<min(queued.attemptCount-1, maxTimeoutShift) {
@@ -163,9 +174,10 @@ func (p *Puller) SendRequests(now time.Duration, followerIDs []uint64, leaderID 
 			continue
 		}
 		id := slices.MaxFunc(ids, func(a, b uint64) int { return cmp.Compare(p.countFreeSlots(a), p.countFreeSlots(b)) })
-		if p.countFreeSlots(id) <= 0 {
+		if p.countFreeSlots(id) <= 0 || now < p.nextRequestTime {
 			return
 		}
+		p.nextRequestTime = max(p.nextRequestTime, now-maxRateCredit) + time.Duration(float64(p.answerBytes)/bytesPerSecond*float64(time.Second))
 		p.sources[id].pendingCount++
 		queued.sourceID, queued.requestTime, queued.attemptCount = id, now, queued.attemptCount+1
 		send(id, queued.Range)

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -33,7 +34,7 @@ func newTestPuller() *Puller {
 // sendTestRequests returns the source of each new request, by its previous index.
 func sendTestRequests(puller *Puller, now time.Duration) map[uint64]uint64 {
 	sourceIDs := map[uint64]uint64{}
-	puller.SendRequests(now, testFollowerIDs, testLeaderID, func(id uint64, requested Range) { sourceIDs[requested.PreviousIndex] = id })
+	puller.SendRequests(now, math.MaxInt, testFollowerIDs, testLeaderID, func(id uint64, requested Range) { sourceIDs[requested.PreviousIndex] = id })
 	return sourceIDs
 }
 
@@ -46,8 +47,9 @@ func TestPullerReturnsOnlyNamedEntriesInOrder(t *testing.T) {
 		require.Nil(t, puller.TakeAppend())
 	}
 	puller.HandleEntries(1, 2, 0, newEntries(1, 1, 2))
-	require.Equal(t, newEntries(1, 1, 2), puller.TakeAppend().GetEntries())
-	require.Equal(t, newEntries(1, 3, 4), puller.TakeAppend().GetEntries())
+	for _, expectedIndex := range []uint64{2, 4} {
+		require.Equal(t, logentry.Position{Term: 1, Index: expectedIndex}, logentry.GetPosition(puller.TakeAppend().GetEntries()[1]))
+	}
 	require.Nil(t, puller.TakeAppend())
 }
 
@@ -60,4 +62,26 @@ func TestPullerTurnsToLeaderAfterFollowersHaveFailed(t *testing.T) {
 	require.Empty(t, sendTestRequests(puller, minTimeout-1))
 	require.Equal(t, map[uint64]uint64{2: testLeaderID}, sendTestRequests(puller, minTimeout))
 	require.False(t, puller.HandleEntries(minTimeout, 3, 2, nil), "that request has ended")
+}
+
+func TestPullerKeepsToRate(t *testing.T) {
+	const entryBytes, bytesPerSecond, entryCount = 1000, 100_000, 1000
+	puller := NewPuller(4)
+	for index := range uint64(entryCount) {
+		puller.AddAppend(&raftpb.Message{Index: &index}, logentry.Position{Term: 1, Index: index + 1})
+	}
+	var now time.Duration
+	for ; puller.GetQueuedCount() > 0; now += time.Millisecond {
+		sourceIDs := map[Range]uint64{}
+		puller.SendRequests(now, bytesPerSecond, testFollowerIDs, testLeaderID, func(id uint64, requested Range) { sourceIDs[requested] = id })
+		for requested, id := range sourceIDs {
+			entries := newEntries(1, requested.Last.Index)
+			entries[0].Data = make([]byte, entryBytes)
+			puller.HandleEntries(now, id, requested.PreviousIndex, entries)
+		}
+		for range sourceIDs {
+			require.NotNil(t, puller.TakeAppend())
+		}
+	}
+	require.InDelta(t, entryCount*entryBytes/bytesPerSecond, now.Seconds(), 0.5)
 }

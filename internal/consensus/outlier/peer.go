@@ -51,6 +51,17 @@ func (p *peer) getQueueingDelay() time.Duration {
 	return max(0, p.roundTrips.typical-min(p.baseRoundTrips[0], p.baseRoundTrips[1]))
 }
 
+// GetLinkDelay returns the highest queueing delay that the round trips to a peer had in both of the last slots.
+func (j *Judge) GetLinkDelay() (delay time.Duration) {
+	for id := range j.peers {
+		if found := j.findPeer(id); found != nil {
+			roundTrip := min(found.roundTrips.maxima[0], found.roundTrips.maxima[1])
+			delay = max(delay, roundTrip-min(found.baseRoundTrips[0], found.baseRoundTrips[1]))
+		}
+	}
+	return delay
+}
+
 // findPeer returns nil unless member id has sent a probe, and any bytes within maxReportAge.
 func (j *Judge) findPeer(id uint64) *peer {
 	if found := j.peers[id]; found != nil && j.now-found.trafficTime <= maxReportAge {
