@@ -91,5 +91,6 @@ With a round trip of 50 ms, a proxy completed 16,900, 17,800 and 17,700 of 35,00
 ## Open
 
 - An event of the large load costs a proxy about 80 µs on the busy host, of which a quarter is serial. No run was limited by that, so it was left.
+- A member that is slow because its apply lags fails most reads of values. In one run it sent 1 to 4 MB/s for 17 s, and the others 160 to 440. Waiting for it would add its lag to every event.
 - A proxy is sent the values that it wrote itself, which are a tenth of what members send.
 - [New watches](bugs/new-watch-waits-for-proxy-backlog.md) still wait for a backlog.
