@@ -121,8 +121,11 @@ type Judge struct {
 	// cause is kept until holdEndTime, which is holdDuration after the last evidence.
 	cause                     Cause
 	holdEndTime, holdDuration time.Duration
-	availableIDs              []uint64
-	verdict                   Verdict
+	// causeTime is when cause last replaced CauseNone, and causeLeaderID the leader then.
+	causeTime     time.Duration
+	causeLeaderID uint64
+	availableIDs  []uint64
+	verdict       Verdict
 
 	takeover takeoverState
 	transfer transferState
@@ -387,7 +390,10 @@ func (j *Judge) updateCause() {
 	}
 	switch {
 	case cause == CauseNone:
+	case j.isCauseLeadersFault():
+		j.cause, j.holdEndTime, j.holdDuration = CauseNone, 0, 0
 	case j.cause == CauseNone:
+		j.causeTime, j.causeLeaderID = j.now, j.member.LeaderID
 		isRepeated := j.now < j.holdEndTime+2*j.holdDuration
 		j.holdDuration = getNextBackoff(j.holdDuration, isRepeated, minHoldDuration, maxHoldDuration)
 		j.cause, j.holdEndTime = cause, j.now+j.holdDuration
@@ -396,6 +402,13 @@ func (j *Judge) updateCause() {
 	case j.now >= j.holdEndTime:
 		j.cause = CauseNone
 	}
+}
+
+// isCauseLeadersFault reports that this follower has found its link to the leader slow shortly before a majority did. The
+// evidence for both is the same, so its clients would leave a healthy member for the whole hold duration.
+func (j *Judge) isCauseLeadersFault() bool {
+	return j.cause == CauseNetwork && j.causeLeaderID != j.config.MemberID && j.now-j.causeTime < recentSlotCount*slotDuration &&
+		j.isAccused(j.causeLeaderID)
 }
 
 // getNextBackoff returns twice the previous backoff if isRepeated, and otherwise the lowest.
