@@ -17,7 +17,7 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | | Below cluster version 3, the undo of a restore that overwrote a leased key is refused. `--from-backup` sometimes reported a leased key as a conflict instead of skipping it |
 | Time | A member that stopped while ahead still counts for one election timeout. On a slow link, a leader that is up to 3 s ahead is trusted, which may make right clocks seem to be behind the log |
 | Overload | On 10 shared cores, `462516e8` completed [5 to 7% fewer writes](scorecard.md#slow-and-distant-members) than `cab6a331` in three pairs of three, with 4 to 7% more CPU per write on the members. Two pairs on other cores had equal rates, and 9% more writes. It was not profiled or bisected |
-| Storage | A store beyond the page cache is unmeasured under a real memory limit. A cold record costs one or two reads, and a start replays up to a quarter of the key count in records |
+| Storage | An update of a cold key costs [one read on every member](cold-reads.md#what-stands-in-the-way). A cold store of plain values, whose delta chains take several, is unmeasured |
 | | An erasure stops ordinary expiry while it runs, so a large store grows during the hourly one |
 | | `addReplayedRecords` peaked at 271 MiB with keys of 2.6 KB, outside the budget. `keyOrders` takes 4 bytes for each record |
 | Recovery | Two empty members can choose each other as a snapshot's source, which costs 3 s |

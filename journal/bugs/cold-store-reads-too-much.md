@@ -19,6 +19,6 @@ One million values of 2 KB, a fifth of them leased; the files dropped from the p
 
 **Cost.** Up to 16 bytes of index file for each leased key. The first index file of version 6 reads the record of each. A cold record takes one or two reads, so a disk of 3,000 IOPS serves at most about 2,000 a second.
 
-**Not measured.** A member under a real memory limit or on a slow disk: no cgroup was available.
+**Later.** [cold-reads.md](../cold-reads.md) has runs under a real memory limit, and further changes.
 
 **Tests.** `TestMappingLoadsOnlyPagesThatAreReadOrAnnounced`, `TestStartReadsOnlyRecordsOfRecentlyLeasedKeys`.
