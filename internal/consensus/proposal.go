@@ -72,7 +72,7 @@ func (n *Node) sendProposals() {
 	switch {
 	case n.leaderID == n.id:
 		n.proposals.SendForwards(n.now, n.term, n.lastIndex, n.acceptForward)
-	case n.leaderID != raft.None && !n.proposals.ShouldDelayForward(n.now, n.lastIndex):
+	case n.leaderID != raft.None && !n.proposals.ShouldDelayForward(n.now, n.lastIndex, n.overlap.IsOverlapping()):
 		n.proposals.SendForwards(n.now, n.term, n.lastIndex, n.sendForward)
 	}
 }

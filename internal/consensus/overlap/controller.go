@@ -47,14 +47,17 @@ func NewController(seed uint64) *Controller {
 	return &Controller{random: rand.New(rand.NewPCG(seed, 0)), pauseWindowCount: 1}
 }
 
+// IsOverlapping reports whether a trial is in progress, which implies slow syncs.
+func (c *Controller) IsOverlapping() bool { return c.serialDuration > 0 }
+
 // IsSideWriteDue reports whether another sync may start, if startedCount have since the log's began, which was elapsed ago.
 func (c *Controller) IsSideWriteDue(startedCount int, elapsed time.Duration) bool {
-	return c.serialDuration > 0 && startedCount < MaxSideWriteCount && elapsed*MaxSideWriteCount >= c.serialDuration*time.Duration(startedCount)
+	return c.IsOverlapping() && startedCount < MaxSideWriteCount && elapsed*MaxSideWriteCount >= c.serialDuration*time.Duration(startedCount)
 }
 
 // RecordSync takes the duration of a sync of the log.
 func (c *Controller) RecordSync(duration time.Duration) {
-	if c.serialDuration > 0 {
+	if c.IsOverlapping() {
 		c.excess = max(0, c.excess+duration-c.serialDuration-c.serialDuration/maxSlowdownDivisor)
 		if c.excess > maxExcessSyncCount*c.serialDuration {
 			c.endTrial(c.windowCount < shortTrialWindowCount)
@@ -69,9 +72,9 @@ func (c *Controller) RecordSync(duration time.Duration) {
 	c.durations = c.durations[:0]
 	c.windowCount++
 	switch isModeOver := c.windowCount >= c.plannedWindowCount; {
-	case c.serialDuration == 0 && isModeOver && minimum >= minSyncDuration:
+	case !c.IsOverlapping() && isModeOver && minimum >= minSyncDuration:
 		c.startMode(median, trialWindowCount)
-	case c.serialDuration > 0 && (isModeOver || median < minSyncDuration):
+	case c.IsOverlapping() && (isModeOver || median < minSyncDuration):
 		c.endTrial(false)
 	}
 }

@@ -21,8 +21,8 @@ import (
 
 const (
 	maxForwardBytes = 1 << 20
-	// A member with minBusyPendingCount pending proposals from within busyPeriod lets new ones accumulate for about
-	// maxForwardDelay at most. The count alone would also follow from slow commits.
+	// A member with minBusyPendingCount pending proposals lets new ones accumulate for about maxForwardDelay at most. Slow
+	// syncs cause that count at a low rate, so the proposals must then be from within busyPeriod.
 	minBusyPendingCount = 24
 	busyPeriod          = 6 * time.Millisecond
 	maxForwardDelay     = 2 * time.Millisecond
@@ -186,9 +186,10 @@ func (q *Queue) markUnsent(pending *pendingProposal) {
 
 // ShouldDelayForward limits a busy follower, whose log ends at lastIndex, to one message per entry that it receives. The
 // leader creates entries no faster than that, and each message costs both members a system call and a wake-up.
-func (q *Queue) ShouldDelayForward(now time.Duration, lastIndex uint64) bool {
+func (q *Queue) ShouldDelayForward(now time.Duration, lastIndex uint64, hasSlowSyncs bool) bool {
 	index := len(q.pending) - minBusyPendingCount
-	return index >= 0 && now-q.pending[index].startTime < busyPeriod && q.forwardIndex == lastIndex && now-q.forwardTime < maxForwardDelay
+	isBusy := index >= 0 && (!hasSlowSyncs || now-q.pending[index].startTime < busyPeriod)
+	return isBusy && q.forwardIndex == lastIndex && now-q.forwardTime < maxForwardDelay
 }
 
 // SendForwards passes the unsent proposals to send, for the leader of term. send must not retain Forward.Records.
