@@ -12,7 +12,7 @@ A write waits for one log sync on a majority, so the sync is the floor of its la
 | Filled with zeroes | 188, 179, 156 | 475, 361, 461 | 204, 192, 194 | 858, 850, 848 |
 | Recycled | 154, 161, 155 | 421, 586, 617 | 214, 217, 228 | 575, 574, 638 |
 
-Writing into allocated blocks halves the median, because the sync needs no journal commit. At 64 KiB, writing the zeroes costs the whole gain at p99, and recycling wins it back. At 4 KiB the two differ by less than the noise. So files are recycled when there is one, zeroed otherwise, and grow only if neither is ready. A sync waits for preparation only [at twice the file size](bugs/log-sync-waits-for-preallocation.md). `fallocate` was not measured; its unwritten extents need the same journal commit as growth.
+Writing into allocated blocks halves the median, because the sync needs no journal commit. At 64 KiB, writing the zeroes costs the whole gain at p99, and recycling wins it back. At 4 KiB the two differ by less than the noise. So files are recycled when there is one, zeroed otherwise ([below 48 MiB/s](slow-syncs.md#the-log-at-100-mbs)), and grow only if neither is ready. A sync waits for preparation only [at twice the file size](bugs/log-sync-waits-for-preallocation.md). `fallocate` was not measured; its unwritten extents need the same journal commit as growth.
 
 Recycling keeps old bytes, which a purge must remove. Tracking which file holds what would need durable state. Instead, no file that existed at an `Open` or a `Rotate` is ever recycled.
 
