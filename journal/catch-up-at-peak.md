@@ -19,6 +19,8 @@ the pause or fails, whatever the server does. The figures below are for the writ
 
 ## Results
 
+"After" includes the forwarding of writes, which was [removed](#forwarding-writes-while-behind-built-and-removed), so the Lease writes and refusals after a pause are not today's.
+
 | Case; link and stream in MB/s | Figure | Before | After |
 |---|---|--:|--:|
 | A follower pauses for 1 s; 500, 100 | Slowest Lease write in the 2 s after it | 1,264 ms | 122 ms |
@@ -75,15 +77,30 @@ source, and it lifts when no write completes.
 The receiver now limits the sum, for pulls and snapshots alike. It starts at 225 MB/s, which is 75 for each of three sources and gains over a second each second, and goes faster only while
 no probe queues for 15 ms. The table above precedes this limit.
 
-## Forwarding while behind
+## Forwarding writes while behind: built and removed
 
-A member forwards writes and point reads from 80 ms after a majority has applied an entry that it lacks. The members' probes carry the applied index for that, so a delay that all
+At `ebf556fe`, a member forwarded writes and point reads from 80 ms after a majority had applied an entry that it lacked. The members' probes carry the applied index for that, so a delay that all
 share forwards nothing. After a pause, the calls in the sockets are read before the first tick, so each tick sets the time at which the member counts as behind without another.
 
-The first version had two faults, which are the 350 ms and the refusals above. Calls beyond 512 were proposed locally, where they waited for the backlog and made the member overloaded;
-they now take turns for a second. And the pause of busy connections for a delayed apply, 300 ms, also held those of Node Leases.
+The first version had two faults, which are the 350 ms and the refusals above. Calls beyond 512 were proposed locally, where they waited for the backlog and made the member overloaded.
+And the pause of busy connections for a delayed apply, 300 ms, also held those of Node Leases. With both fixed, and the rate limit, one run each:
 
-A forwarded write is acknowledged before its member has applied it. Serializable reads already waited for that; a watch from now on, Status and HashKV now do too.
+| Case | Figure | `446871f1` | `ebf556fe` |
+|---|---|--:|--:|
+| Pause of 1 s | Slowest Lease write afterwards | 1,368 ms | 154 ms |
+| Pause of 9 s | The same; refused writes | 2,360 ms; 16,860 | 227 ms; none |
+| | Until it is current | 3.8 s behind after 15 s | 4 s, at 300 MB/s |
+| One connection floods 4 keys with 10 KB values, then 64 with 200 KB; a list follows | Slowest Lease write; refused writes | 3,093 ms; 33,018 | 108 ms; none |
+| 8 s of 40,000 writes/s on members with one processor, between steps of 8,000 | Slowest Lease write; refusals end after | 1,307 ms; 4 s | 9,289 ms; 8 s |
 
-The price is that such a write is outside its member's proposal queue. If the receiving member fails, its outcome is unknown, where a local proposal would have been repeated.
-Keeping the proposal's identity through the relay would close that, and was not built.
+Other changes lie between these commits, so the flood's gain has no known cause. The design met the 250 ms for a resumed member, and lost on two counts:
+
+- **A forwarded write is outside its member's proposal queue.** When the receiving member was killed, the clients of a healthy member got an unknown outcome, in three of five runs. The released
+  promise is a delay and no error.
+- **It feeds a shortage of processors.** In the last row the busiest member fell behind, and stayed behind for longer. Forwarding a write probably costs it more than proposing one.
+
+So only linearizable reads of single keys are forwarded, which can be repeated; their effect in an overload was not measured by itself. Such a read returns a revision that its member has not
+applied. Serializable reads already waited for that, and a watch from now on, Status and HashKV now do too.
+
+**What stands in the way of 250 ms** is that a write on a resumed member waits for its backlog. To answer it earlier and keep the promise, the proposal would have to keep its identity,
+and a current member would have to return its result.

@@ -41,8 +41,7 @@ func (w *inlineWriter) registerHandlers(server *grpcserver.Server) {
 // canProposeAtOnce reports whether this is a member whose state admits every write.
 func (s *service) canProposeAtOnce() bool {
 	member := s.Backend.GetStatus()
-	return s.Proxy == nil && member.IsServing && !member.IsBehind && !member.IsStalled && member.LeaderID != 0 &&
-		!s.Backend.GetStore().IsMigrating()
+	return s.Proxy == nil && member.IsServing && !member.IsStalled && member.LeaderID != 0 && !s.Backend.GetStore().IsMigrating()
 }
 
 func (w *inlineWriter) tryPropose(stream *grpcserver.Stream, method string, request *pb.TxnRequest, requestBytes int) bool {

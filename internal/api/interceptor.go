@@ -44,8 +44,6 @@ type interceptor struct {
 	metrics            *requestMetrics
 	stopping           <-chan struct{}
 	forwardedCallCount atomic.Int64
-	// behindCallSlots bounds the calls of tryForwardWhileBehind.
-	behindCallSlots *admission.FairSemaphore
 	// slowCallUnixSeconds is the time of the last slow call.
 	slowCallUnixSeconds atomic.Int64
 }
@@ -68,7 +66,7 @@ func (i *interceptor) interceptUnary(
 	ctx = i.startDeadline(ctx, info.FullMethod, start)
 	err = i.admitCall(ctx, info.FullMethod)
 	isForwarded := false
-	if err == nil && i.shouldForwardWhileBehind(info.FullMethod, request) {
+	if err == nil && i.shouldForwardWhileBehind(request) {
 		response, isForwarded, err = i.tryForwardWhileBehind(deadline.StartCall(ctx, start), info.FullMethod, request)
 	}
 	if err == nil && !isForwarded {

@@ -49,7 +49,7 @@ func (s *maintenanceServer) Status(ctx context.Context, _ *pb.StatusRequest) (*p
 	if err != nil {
 		return nil, err
 	}
-	s.waitForForwardedWrites(ctx)
+	s.waitForForwardedReads(ctx)
 	if stream := grpcserver.FindStream(ctx); stream != nil {
 		_ = stream.SetHeader(
 			metadata.Pairs(rpcmeta.BuildKey, buildinfo.GetVersion()),
@@ -124,7 +124,7 @@ func (s *maintenanceServer) Defragment(ctx context.Context, _ *pb.DefragmentRequ
 }
 
 func (s *maintenanceServer) HashKV(ctx context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
-	s.waitForForwardedWrites(ctx)
+	s.waitForForwardedReads(ctx)
 	err := s.checkVisible(ctx, request.Revision)
 	if err != nil {
 		return nil, err

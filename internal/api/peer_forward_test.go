@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -317,11 +316,13 @@ func startBehindServer(t *testing.T) (behind, current *testServer, standby *rela
 	return behind, current, standby
 }
 
-func TestMemberThatIsBehindForwardsOnlyPointCallsThatWouldWait(t *testing.T) {
-	behind, _, _ := startBehindServer(t)
-	_, err := behind.kv.Put(behind.ctx, &pb.PutRequest{Key: []byte("a")})
+func TestMemberThatIsBehindForwardsOnlyLinearizablePointReads(t *testing.T) {
+	behind, current, _ := startBehindServer(t)
+	_, err := current.kv.Put(current.ctx, &pb.PutRequest{Key: []byte("a")})
 	require.NoError(t, err)
-	require.Zero(t, behind.backend.executionCount.Load())
+	_, err = behind.kv.Put(behind.ctx, &pb.PutRequest{Key: []byte("other")})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, behind.backend.executionCount.Load())
 	for request, expectedCount := range map[*pb.RangeRequest]int{
 		{Key: []byte("a")}:                        1,
 		{Key: []byte("a"), RangeEnd: []byte("b")}: 0,
@@ -333,23 +334,14 @@ func TestMemberThatIsBehindForwardsOnlyPointCallsThatWouldWait(t *testing.T) {
 	}
 }
 
-func TestMemberThatIsBehindExecutesWhatItCannotForward(t *testing.T) {
+func TestMemberThatIsBehindAnswersReadThatItCannotForward(t *testing.T) {
 	behind, _, standby := startBehindServer(t)
 	standby.Close()
-	_, err := behind.kv.Put(behind.ctx, &pb.PutRequest{Key: []byte("a")})
+	_, err := behind.kv.Range(behind.ctx, &pb.RangeRequest{Key: []byte("a")})
 	require.NoError(t, err)
-	require.EqualValues(t, 1, behind.backend.executionCount.Load())
 }
 
-func TestMemberThatIsBehindDoesNotRepeatForwardedWriteWithUnknownOutcome(t *testing.T) {
-	behind, current, _ := startBehindServer(t)
-	current.backend.isLeaderUnreachable.Store(true)
-	_, err := behind.kv.Put(behind.ctx, &pb.PutRequest{Key: []byte("a")})
-	require.Error(t, err)
-	require.Zero(t, behind.backend.executionCount.Load())
-}
-
-func TestCallsOnOwnDataFollowForwardedWrite(t *testing.T) {
+func TestCallsOnOwnDataFollowForwardedRead(t *testing.T) {
 	for name, call := range map[string]func(*testing.T, *testServer){
 		"watch from now on": func(t *testing.T, server *testServer) { server.openWatchStream(server.ctx, t) },
 		"status": func(t *testing.T, server *testServer) {
@@ -362,26 +354,15 @@ func TestCallsOnOwnDataFollowForwardedWrite(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			behind, _, _ := startBehindServer(t)
+			behind, current, _ := startBehindServer(t)
 			put := &pb.PutRequest{Key: []byte("a")}
-			written, err := behind.kv.Put(behind.ctx, put)
+			written, err := current.kv.Put(current.ctx, put)
 			require.NoError(t, err)
-			behind.backend.updateStatus(func(member *status.Status) { member.IsBehind = false })
+			_, err = behind.kv.Range(behind.ctx, &pb.RangeRequest{Key: put.Key})
+			require.NoError(t, err)
 			behind.backend.catchUp.Store(new(func() { _, _ = behind.kv.Put(behind.ctx, put) }))
 			call(t, behind)
 			require.EqualValues(t, written.Header.Revision, behind.backend.GetStore().GetRevision())
 		})
 	}
-}
-
-func TestMemberThatIsBehindReportsLostReceiverAsTimeout(t *testing.T) {
-	behind, current, _ := startBehindServer(t)
-	isStopped := make(chan struct{})
-	defer close(isStopped)
-	current.backend.beforeCommit.Store(new(func() {
-		go current.GRPC.Stop()
-		<-isStopped
-	}))
-	_, err := behind.kv.Put(behind.ctx, &pb.PutRequest{Key: []byte("a")})
-	require.ErrorIs(t, err, rpctypes.ErrGRPCTimeoutDueToConnectionLost)
 }

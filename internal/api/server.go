@@ -150,7 +150,6 @@ func NewServer(config Config) *Server {
 	base := newService(config)
 	stopping := make(chan struct{})
 	interceptor := &interceptor{service: base, metrics: newRequestMetrics(config.Registry), stopping: stopping}
-	interceptor.behindCallSlots = admission.NewFairSemaphore(maxForwardedCallCount)
 	server := grpcserver.NewServer(grpcserver.Config{
 		ConnectionOptions:  config.ConnectionOptions,
 		Codec:              wire.Codec{},
@@ -158,7 +157,7 @@ func NewServer(config Config) *Server {
 		UnaryInterceptor:   interceptor.auditUnary,
 		StreamInterceptor:  interceptor.auditStream,
 		AdmitCall:          interceptor.interceptHeaders,
-		PaceReader:         base.paceReader,
+		PaceReader:         base.limiter.PauseIfDue,
 		FinishDeferredWork: func() { config.Member.FlushProposals() },
 		ReservedMethod:     pb.Lease_LeaseKeepAlive_FullMethodName,
 		WaitingMethods:     []string{lockpb.Lock_Lock_FullMethodName, lockpb.Election_Campaign_FullMethodName},

@@ -11,8 +11,6 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/rpcmeta"
-
-	"github.com/voskar-cloud/revstore/internal/admission"
 )
 
 // runWithForwarder passes test the streams that have a handler.
@@ -64,7 +62,7 @@ func TestDisconnectingAForwardedClientKeepsTheOthers(t *testing.T) {
 func TestOnlyAConnectionWithMuchInputIsPaced(t *testing.T) {
 	runWithPipe(t, func(t *testing.T, s *testServer, client *frameClient) {
 		paceCount := 0
-		s.config.PaceReader = func(*admission.Client) { paceCount++ }
+		s.config.PaceReader = func() { paceCount++ }
 		for expectedCount, requestBytes := range []int{0, pacingBytes / 8} {
 			for range 8 {
 				client.sendRequest(inlineMethod, requestBytes)

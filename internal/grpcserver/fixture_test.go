@@ -69,7 +69,7 @@ func newTestServer(t *testing.T) *testServer {
 		Codec: wire.Codec{}, MaxReceiveBytes: maxRequestBytes, OverloadError: errOverloaded, Registerer: s.registry,
 		AdmitCall:     func(string, *admission.Client, []hpack.HeaderField) error { return nil },
 		RecordRefusal: func(string, error) {}, StallTimeout: 3 * time.Second,
-		PaceReader:         func(*admission.Client) {},
+		PaceReader:         func() {},
 		FinishDeferredWork: func() {},
 		ReserveRequest: func(_ *Stream, sizeBytes int) (func(), error) {
 			s.reservedBytes.Add(int64(sizeBytes))

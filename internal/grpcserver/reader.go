@@ -37,7 +37,7 @@ func (r flushingReader) Read(buffer []byte) (int, error) {
 	r.flushAndUnlock()
 	if r.unpacedBytes >= pacingBytes && !r.socket.IsFromMember {
 		r.unpacedBytes = 0
-		r.server.config.PaceReader(r.directClient.identity)
+		r.server.config.PaceReader()
 	}
 	readBytes, err := r.socket.readNetwork(buffer)
 	r.unpacedBytes += readBytes

@@ -45,7 +45,7 @@ type Config struct {
 	// AdmitCall runs on the connection's reader when the headers of a call arrive. An error refuses the call.
 	AdmitCall func(method string, client *admission.Client, fields []hpack.HeaderField) error
 	// PaceReader runs on a reader after each pacingBytes of input, and may block it. It does not for a forwarding member.
-	PaceReader func(client *admission.Client)
+	PaceReader func()
 	// FinishDeferredWork follows each batch of DeferredWork, on its goroutine.
 	FinishDeferredWork func()
 	// ReserveRequest runs before memory is allocated for a large unary request. It must not block or call the stream.
