@@ -113,3 +113,16 @@ One member on one processor, one API server, steps of 5 s on a busy host. The th
 
 Large writes pay for it. The earlier build also refused fewer because the generator waited for its busy Leases. At 22,000/s the small writes alone exceed the
 processor, and Leases took 1.6 s at p99. In single runs at that rate, the first version's yield alone left 2.9 s, and the exemption alone 1.2 s.
+
+## Result
+
+`large-cluster` with 200,000 objects on tmpfs, for 12 s, in three alternating runs. Both builds had the later generator, and `0a9b648b` also has the other changes of that day.
+Delivery p99 in ms, with the steal time in percent. Nothing was refused, and every answer was verified.
+
+| Client | `79402829` | `0a9b648b` |
+|---|---|---|
+| revbench's own | 28 (22), 23 (13), 10 (0) | 13 (4), 22 (13), 16 (9) |
+| clientv3 | 606 (11), 573 (13), 70 (3) | 86 (10), 100 (7), 60 (1) |
+
+The first row follows the steal time, and shows no gain. In the second, deliveries no longer fall behind the writes, whose p99 was 156, 131 and 57 ms before, and 74, 90 and 53 after.
+The later build was not run on the disk.
