@@ -122,6 +122,24 @@ which is 0.23% of their 1,089,649 plans, and 11 another violation. Of those 16, 
 
 The first expectation of a negative label term was wrong: it forbade the recreation of an owned child that fails the term. The reference selects owned children whatever their labels are.
 
+### After the open seeds
+
+[The fixes](bugs/rewind-open-seeds.md) changed only the planner, and that entry lists the seeds that remain. Each row had new seeds, and the planner was corrected after it.
+A cell has the violations without a twin, of the histories.
+
+| First seed | Sequential | Incident | Filtered | Reverted | Racing | Concurrent incident | Concurrent filtered |
+|---|---|---|---|---|---|---|---|
+| 51,000,000 | 0 of 10,000 | 0 of 10,000 | 0 of 10,000 | 0 of 10,000 | 0 of 5,000 | 0 of 5,000 | 1 of 5,000 |
+| 52,000,000 | | | 1 of 15,000 | 0 of 15,000 | 1 of 10,000 | | 1 of 10,000 |
+| 53,000,000 | 0 of 30,000 | 0 of 15,000 | 1 of 20,000 | | 0 of 20,000 | | 1 of 15,000 |
+| 54,000,000 | 2 of 80,000 | 1 of 40,000 | 3 of 40,000 | 1 of 40,000 | 0 of 20,000 | | 3 of 20,000 |
+| 55,000,000 | | | | | 0 of 10,000 | | 3 of 10,000 |
+| 56,000,000 | | | | | | 0 of 10,000 | 1 of 10,000 |
+| 57,000,000, the final planner | 0 of 80,000 | 0 of 40,000 | 0 of 40,000 | 0 of 40,000 | 0 of 10,000 | 0 of 10,000 | 1 of 10,000 |
+
+The last row meets the goal of no wrong plan in 200,000 histories without races. That is partly chance: the 200,000 from 54,000,000 had seven violations, all older than these fixes,
+and three of them remain. In the last row, 615 of the 30,000 histories with races had a wrong plan with a twin. 3,000 ordinary and 3,000 stuck deletions had no violation.
+
 ### Earlier progress
 
 The violations in histories without races fell from 78 of 300 to 253 of 6,000 by corrections of the oracle alone. Fixes on

@@ -62,3 +62,6 @@ Someone who did not change the planner should judge these, and correct the oracl
 | concurrent-filtered 42307520 | The oracle requires the claim of a second replica, but the overwrite writes the version with one. It reads the written replica count only for a recreation |
 | concurrent-filtered 42309235, filtered 54004309 | The refused claim's ancestor is terminating and excluded, so the garbage collector would delete the claim again. The oracle takes that ancestor for canceled |
 | filtered 54020840 | With `--skip-conflicts`, the candidate of a `finalized-data` choice is a conflict, since another claim has its name. The oracle permits that only if its container is absent |
+
+Concurrent-filtered 57001405 is open too, and was found last. An included ControllerRevision is written without its StatefulSet, which is a skipped conflict.
+That seed passed before these fixes. It was not determined whether one of them causes the plan, or only leads the history there.

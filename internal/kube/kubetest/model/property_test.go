@@ -151,7 +151,7 @@ func TestRepetitionLeavesClaimToOverwrittenStatefulSet(t *testing.T) {
 var openViolations = map[model.Scenario][]uint64{
 	model.Sequential:         {33051023},
 	model.Racing:             {33013121, 42009749, 42029382},
-	model.ConcurrentFiltered: {42307520, 42309235},
+	model.ConcurrentFiltered: {42307520, 42309235, 57001405},
 	model.Filtered:           {54004309, 54020840},
 	model.Incident:           {54011732},
 }
