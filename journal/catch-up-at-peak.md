@@ -63,7 +63,8 @@ skipped for 2 s. In the simulation, a backlog that takes one link 4 s arrives wi
 - **Newest files first, with a new checkpoint every 512 MiB.** A store of size S that is written and expired at W took S/(R − W) at a rate of R, because the oldest files were
   fetched just before they expired. It now takes S/R. That is computed and covered by a test, and was not measured.
 - **The log is kept only from the checkpoint in transfer.** It used to grow to 4 GiB on every member.
-- **Repetitions continue while they gain,** instead of once. A copied byte is written once and not applied.
+- **A complete transfer is still repeated only once,** now from 1 s. The runs here repeated it while it got shorter, which `TestLogOutlastsSlowSnapshotTransfer` forbids. The last one has
+  at most 1 GiB, so by calculation a further repetition saves about a second of log.
 
 We guessed that 128 MiB of retained log was too little, since a restart after a few seconds needs a snapshot. It stays: that snapshot moves only the files that are new,
 also while expiry runs, and was faster than the log (1.8 s for 8 s of absence, against 6 s for 9 s).
@@ -76,6 +77,9 @@ source, and it lifts when no write completes.
 
 The receiver now limits the sum, for pulls and snapshots alike. It starts at 225 MB/s, which is 75 for each of three sources and gains over a second each second, and goes faster only while
 no probe queues for 15 ms. The table above precedes this limit.
+
+With it (`04f6b912`, one run), an empty member served after 67 s for 10 GB and its backlog, receiving 230 to 370 MB/s. Nothing was refused, and the p99 was 190 to 320 ms. A member that restarted after
+10 s served after 15 s; 7,300 writes were refused in its first seconds, while another member's disk stalled.
 
 ## Forwarding writes while behind: built and removed
 

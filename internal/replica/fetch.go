@@ -19,10 +19,9 @@ const (
 	// A transfer moves on to a newer checkpoint after this multiple of Config.LargeBacklogBytes. The other members then
 	// keep less log for it, and it skips the files that have expired meanwhile.
 	partialFetchFactor = 64
-	// A transfer that took minRefetchAge is repeated, for as long as that shortens it by 1/refetchGainDivisor: copying the
-	// files that the source wrote meanwhile is much faster than applying their log entries.
-	minRefetchAge      = time.Second
-	refetchGainDivisor = 4
+	// A complete transfer that took minRefetchAge is repeated once: copying the files that the source wrote meanwhile is
+	// much faster than applying their log entries.
+	minRefetchAge = time.Second
 	// maxHelperCount bounds the members that send files beside the source.
 	maxHelperCount = 3
 	// shortageReportDuration is the time for which a snapshot that did not fit the disk is reported as a problem.
@@ -62,7 +61,7 @@ func (m *machine) FetchSnapshot(ctx context.Context, sourceID, minIndex uint64) 
 
 // fetchNewestCheckpoint repeats request until the staged checkpoint is about as new as that of the source.
 func (m *machine) fetchNewestCheckpoint(ctx context.Context, sourceID uint64, request snapshot.FetchRequest) ([]byte, error) {
-	lastMissingBytes, maxDuration := int64(math.MaxInt64), time.Duration(math.MaxInt64)
+	lastMissingBytes, isRepeated := int64(math.MaxInt64), false
 	for {
 		request.Helpers = nil
 		for _, id := range m.listFollowerIDs() {
@@ -79,8 +78,8 @@ func (m *machine) fetchNewestCheckpoint(ctx context.Context, sourceID uint64, re
 				request.MaxBytes *= 2 // The source writes faster than it sends, which must not prevent the end.
 			}
 			lastMissingBytes = partial.MissingBytes
-		case err == nil && duration >= minRefetchAge && duration <= maxDuration:
-			request.MaxBytes, maxDuration = 0, duration-duration/refetchGainDivisor
+		case err == nil && duration >= minRefetchAge && !isRepeated:
+			request.MaxBytes, isRepeated = 0, true
 		default:
 			return encoded, err
 		}
