@@ -29,7 +29,7 @@ Three members on one idle 32-core host, 400,000 objects, 8,000 writes/s. A scrip
 | Change | Measure | Without | With |
 |---|---|---|---|
 | **Check with `mincore`, request a group's pages together, and wait in `MADV_POPULATE_READ`** | p99 | 54, 58, 78 | 17, 19, 18 |
-| | p99 beside lists; "without" also lacks the preload | 78, 156, 68, then 819, 156, 168 | 20, 16, 13 |
+| | p99 beside lists; "without" lacks all three changes | 78, 156, 68, then 819, 156, 168 | 20, 16, 13 |
 | **Prepare small entries too while the store is cold** | p50, reads of 1 ms, 2,000 writes/s | 3.1, 3.1, 3.0 | 2.2, 2.1, 2.2 |
 | | p50, reads of 1 ms | 3.5, 3.5, 3.5 | 2.9, 3.1, 2.9 |
 | | p50 | 3.5, 2.8, 2.7 | 2.7, 2.8, 2.6 |
