@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
 	"github.com/voskar-cloud/revstore/internal/wal"
 )
+
+const sideFilePrefix = logDirectory + "/side-"
 
 // runOverlapScenario repeats crash on a member that has acknowledged entries which only its side files have synced. Its disk
 // must then hold them.
@@ -55,7 +58,7 @@ func TestScenarioKillNeedsNoSideFile(t *testing.T) {
 		m.kill()
 		m.editDisk(func() (err error) {
 			for _, path := range m.disk.ListFiles() {
-				if strings.HasPrefix(path, logDirectory+"/side-") {
+				if strings.HasPrefix(path, sideFilePrefix) {
 					err = errors.Join(err, vfs.WriteFile(m.disk, path, nil))
 				}
 			}
@@ -66,8 +69,17 @@ func TestScenarioKillNeedsNoSideFile(t *testing.T) {
 
 func TestScenarioSideWritesSurviveFailedSync(t *testing.T) {
 	runOverlapScenario(t, func(c *cluster, m *member) {
-		m.failingOperation = memfs.OperationSync
-		c.runUntil(time.Second, func() bool { return m.failingOperation == "" })
+		// Every sync of a side file fails, until the member stops or acknowledges through one.
+		m.disk.SetHook(func(operation memfs.Operation, name string) error {
+			err := m.interceptOperation(operation, name)
+			if operation == memfs.OperationSync && strings.HasPrefix(name, sideFilePrefix) {
+				return syscall.EIO
+			}
+			return err
+		})
+		count := m.sideAcknowledgementCount
+		c.runUntil(time.Second, func() bool { return m.process == nil || m.sideAcknowledgementCount > count })
 		m.simulatePowerLoss()
+		m.attachDisk(m.disk)
 	})
 }
