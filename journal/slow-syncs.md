@@ -52,10 +52,18 @@ Delivery p50 / p99 in ms, two alternating runs of one throwaway build. Each row 
 | **Side files** | 15.4 / 18.4, 15.1 / 18.9 | 5.6 / 8.4, 5.6 / 8.7 | 9.7 / 16.9, 9.7 / 15.4 | 182, 178 |
 | Side files and more entries | 15.4 / 19.5, 14.8 / 17.9 | 5.2 / 7.9, 5.1 / 7.8 | 10.2 / 17.9, 9.2 / 15.4 | 185, 165 |
 
-On the real disk, which all five members share, side files gain 8% of the median and nothing of the p99. No disk with a high latency and a deep
-queue, such as a network volume, was available.
+That build had the first rule for trials, and began the first side write a sixth of a sync late. The final one, with overlap switched off and on, in three alternating runs:
 
-At 2 ms the target is 5.8 ms, and is missed. The p99 is 5.4 ms with `strace` and a delay of 1 µs, so what remains is the rest of the write path.
+| | Off | On | µs per write, off and on |
+|---|--:|--:|--:|
+| 10 ms, clientv3 | 22.5–23.0 / 36.9–39.9 | 16.9–17.4 / 29.7–30.2 | 132–149, 157–171 |
+| 2 ms | 6.9–7.3 / 9.7–10.2 | 5.5–5.8 / 7.6–7.9 | 156–169, 172–185 |
+| Three members on the real disk, beside 8 synced writers | 10.5–11.0 / 16.1–17.4 | 6.8–7.0 / 11.5–12.3 | 145–162, 167–177 |
+
+So the gain shows on a real disk. No network volume, with a high latency and a deep queue, was available.
+
+At 10 ms the target is 21.8 ms. revbench's own client met it with the first build, and clientv3 misses it. Its commits have a p99 of 18 to 20 ms, and the
+other 10 ms were not traced. At 2 ms the target is 5.8 ms, and is missed. The p99 is 5.4 ms with `strace` and a delay of 1 µs, so what remains there is the rest of the write path.
 
 ## Keeping the guarantees
 
