@@ -40,3 +40,22 @@ func TestRestoreToRevisionDuringNamespaceDeletionCoversReplicaSets(t *testing.T)
 	f.recreateEmptyNamespace()
 	require.Contains(t, listDecisions(f.makePlan(client.SelectKey(deploymentKey), kube.Request{Revision: revision})), "create replicaset/web-1")
 }
+
+func TestIncludedRolloutRecordIsSkippedWithItsWorkload(t *testing.T) {
+	f := startFixture(t)
+	labels := map[string]string{"app": "web"}
+	spec := appsv1.DeploymentSpec{Paused: true, Selector: &metav1.LabelSelector{MatchLabels: labels}}
+	f.putObject(deploymentKey, &appsv1.Deployment{ObjectMeta: kubetest.NewMetadata("web"), Spec: spec})
+	replicaSet := &appsv1.ReplicaSet{ObjectMeta: newDependentMetadata("web-1", deploymentOwner)}
+	replicaSet.Labels = labels
+	revision := f.putObject(replicaSetKey, replicaSet)
+	f.deletePrefix(deploymentKey)
+	f.deletePrefix(replicaSetKey)
+	keys, request := client.SelectPrefix("/registry/"), undelete
+	request.SkipConflicts, request.Includes = true, map[string]int64{replicaSetKey: revision}
+	require.ElementsMatch(t, []string{"create deployment/web", "create replicaset/web-1"}, listDecisions(f.makePlan(keys, request)))
+
+	// This Deployment would adopt the ReplicaSet, which makes deployment/web a conflict.
+	f.putObject("/registry/deployments/shop/other", &appsv1.Deployment{ObjectMeta: kubetest.NewMetadata("other"), Spec: spec})
+	require.ElementsMatch(t, []string{"conflict deployment/web", "skip replicaset/web-1"}, listDecisions(f.makePlan(keys, request)))
+}

@@ -63,5 +63,8 @@ Someone who did not change the planner should judge these, and correct the oracl
 | concurrent-filtered 42309235, filtered 54004309 | The refused claim's ancestor is terminating and excluded, so the garbage collector would delete the claim again. The oracle takes that ancestor for canceled |
 | filtered 54020840 | With `--skip-conflicts`, the candidate of a `finalized-data` choice is a conflict, since another claim has its name. The oracle permits that only if its container is absent |
 
-Concurrent-filtered 57001405 is open too, and was found last. An included ControllerRevision is written without its StatefulSet, which is a skipped conflict.
-That seed passed before these fixes. It was not determined whether one of them causes the plan, or only leads the history there.
+Concurrent-filtered 57001405, which was found last, is [fixed](included-record-without-workload.md).
+
+A prototype for 42009749 and 54011732 made the Job a conflict if `--keep-outcome` completes it, its time to live is 0, and it is the only owner of a recreated object other than a Pod.
+Both plans then wrote nothing, but the oracle reported a conflict without a cause, also for sequential 116, 351 and 609. That change needs a new cause in `hasObstacle`,
+and a decision about longer times to live, so it was not kept.

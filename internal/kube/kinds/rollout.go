@@ -129,6 +129,8 @@ func classifyRolloutRecord(p *plan.Planner, record *plan.Step) {
 			GetRolloutRecordPath(workload) == record.Ref.Path &&
 			isNeeded {
 			record.Require()
+			// Rule 4 admits the record only for workload, so --include must not recreate it if workload is not written.
+			record.MayLoseOwners = false
 			record.IsRolloutRecord, workload.RolloutRecords = true, append(workload.RolloutRecords, record)
 		}
 	}

@@ -131,6 +131,7 @@ func TestFormerlyWrongPlans(t *testing.T) {
 		{"RepetitionInheritsBaseThroughContent", model.Sequential, 54044757},
 		{"ClaimFollowsOverwrittenReplicaCount", model.ConcurrentFiltered, 54010610},
 		{"CancellationMakesNoFormerOwner", model.ConcurrentFiltered, 56006033},
+		{"IncludedRolloutRecordNeedsItsWorkload", model.ConcurrentFiltered, 57001405},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			if run := model.RunSeed(test.scenario, test.seed, modeladapter.PlanRewind); run.Violation != nil {
@@ -151,7 +152,7 @@ func TestRepetitionLeavesClaimToOverwrittenStatefulSet(t *testing.T) {
 var openViolations = map[model.Scenario][]uint64{
 	model.Sequential:         {33051023},
 	model.Racing:             {33013121, 42009749, 42029382},
-	model.ConcurrentFiltered: {42307520, 42309235, 57001405},
+	model.ConcurrentFiltered: {42307520, 42309235},
 	model.Filtered:           {54004309, 54020840},
 	model.Incident:           {54011732},
 }
