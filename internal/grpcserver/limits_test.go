@@ -227,7 +227,6 @@ func TestEstimationPingWaitsUntilWindowIsExhaustedOrIntervalEnds(t *testing.T) {
 		require.Equal(t, estimationPing, readUntil[*http2.PingFrame](client).Data)
 
 		sendPings()
-		time.Sleep(minPingDelay)
 		for range defaultWindowBytes/10_000 + 1 {
 			client.sendRequest(inlineMethod, 10_000)
 		}

@@ -9,17 +9,12 @@ import (
 // estimationPing is the payload with which grpc-go estimates the bandwidth-delay product. It sends one after any
 // response unless one is unacknowledged, which doubles the system calls of a small call at both ends.
 //
-// The estimate only serves to enlarge the client's windows: to twice the bytes that precede the acknowledgement, but only
-// if their rate is the highest so far. One prompt acknowledgement within a burst would thus fix the windows at what that
-// round trip needed. So the acknowledgement waits for the first write after minPingDelay if a window was exhausted, and
-// else for the first after estimationInterval, up to maxPingDelay. See journal/flow-control.md.
-//
-// Other pings, such as keepalives, are acknowledged at once.
+// The estimate only serves to enlarge the client's windows. So the acknowledgement waits until a window is exhausted,
+// or else for the first write after estimationInterval, up to maxPingDelay. Other pings, such as keepalives, are
+// acknowledged at once.
 var estimationPing = [8]byte{2, 4, 16, 16, 9, 14, 7, 7}
 
 const (
-	// minPingDelay makes the windows hold at least 75 ms of the highest rate that the client has measured.
-	minPingDelay       = 50 * time.Millisecond
 	estimationInterval = time.Second
 	maxPingDelay       = 2 * estimationInterval
 	// A client that has sent nothing for keepaliveInterval must answer a ping within keepaliveTimeout, as in etcd.
@@ -63,8 +58,10 @@ func (c *connection) handlePing(frame *http2.PingFrame) error {
 		return errTooManyPings
 	case frame.Data != estimationPing || pings.isDeferred:
 		_ = c.framer.WritePing(true, frame.Data)
+	case pings.wasWindowExhausted || c.backlogBytes > 0:
+		c.acknowledgeEstimationPing()
 	default:
-		pings.isDeferred, pings.wasWindowExhausted = true, pings.wasWindowExhausted || c.backlogBytes > 0
+		pings.isDeferred = true
 		pings.deferralTimer.Reset(maxPingDelay)
 		c.server.metrics.deferredPings.Inc()
 	}
@@ -73,11 +70,7 @@ func (c *connection) handlePing(frame *http2.PingFrame) error {
 
 // acknowledgePingIfDue runs before each write.
 func (c *connection) acknowledgePingIfDue() {
-	delay := estimationInterval
-	if c.pings.wasWindowExhausted {
-		delay = minPingDelay
-	}
-	if c.pings.isDeferred && c.output.getSize() > 0 && time.Since(c.pings.lastTime) >= delay {
+	if c.pings.isDeferred && (c.pings.wasWindowExhausted || c.output.getSize() > 0 && time.Since(c.pings.lastTime) >= estimationInterval) {
 		c.acknowledgeEstimationPing()
 	}
 }
