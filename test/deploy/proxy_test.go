@@ -31,11 +31,13 @@ func TestProxyDeploymentExamplesBecomeReadyWithDocumentedMetrics(t *testing.T) {
 				"127.0.0.1:23790", processtest.ReserveAddress(t), "127.0.0.1:23810", metricsAddress, "/var/cache/revstore-proxy", t.TempDir())
 			var arguments []string
 			for _, argument := range command[1:] {
+				// The member's port can be one that localSettings replaces.
+				argument = localSettings.Replace(argument)
 				if strings.HasPrefix(argument, "--endpoints=") {
 					argument = "--endpoints=" + cluster.GetEndpoints()[0]
 				}
 				require.NotContains(t, argument, "10.0.0.")
-				arguments = append(arguments, replaceCertificatePath(localSettings.Replace(argument), cluster.Certificates))
+				arguments = append(arguments, replaceCertificatePath(argument, cluster.Certificates))
 			}
 			processtest.StartRevstore(t, nil, arguments...)
 			processtest.WaitUntilSucceeds(t, func() error {
