@@ -30,6 +30,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [rewind-check](rewind-check.md): An independent check of the rewind planner, its oracle and the expected failures.
 - [archive-loader-and-proxy-check](archive-loader-and-proxy-check.md): An independent check of restores from the archive, and of shared pages and turns on a proxy.
 - [directed-check](directed-check.md): Independent tests of every part, and of the fixes for cluster version 6.
+- [speed-changes-check](speed-changes-check.md): An independent check of dissemination, side files, pulled entries and busy proxies under faults.
 - [fixed-amounts](fixed-amounts.md): Every fixed amount of work for each sync or round trip, and every timeout on growing work.
 - [soak](soak.md): Memory, disk and latency over two hours with faults.
 - [fuzzing](fuzzing.md): What a run of every fuzzer found.
@@ -60,6 +61,11 @@ Each entry records a design decision: the problem, the options with their measur
 - [pod-churn](pod-churn.md): The store under real API servers.
 - [large-cluster-across-machines](large-cluster-across-machines.md): The large control plane across machines.
 - [where-the-time-goes-across-machines](where-the-time-goes-across-machines.md): Each phase on up to 305 machines, beside its hardware limit.
+- [large-cluster-at-the-limit](large-cluster-at-the-limit.md): The full rate on separate machines, its stages, its faults and its limits.
+- [dissemination](dissemination.md): Followers send large records to each other.
+- [catch-up-at-peak](catch-up-at-peak.md): Returning members under that load.
+- [slow-syncs](slow-syncs.md): Overlapping and staggering syncs.
+- [large-write-cost](large-write-cost.md): The processor time of a large write.
 - [proposal-intake](proposal-intake.md): Many small writes.
 - [cache-misses](cache-misses.md): Huge pages and prefetches on the path of a write.
 - [huge-pages-test](huge-pages-test.md): An independent test of those changes.
@@ -92,6 +98,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [page-pipeline](page-pipeline.md): Cheaper value loads, and sending a page while it is read.
 - [background-io](background-io.md): The effect of background disk work on tail latency.
 - [history-reads](history-reads.md): History reads behind unrelated history.
+- [cold-reads](cold-reads.md): A store that exceeds the page cache.
 - [raw-files](raw-files.md): Expiry of incompressible values.
 
 ## Watches and the network
@@ -103,6 +110,8 @@ Each entry records a design decision: the problem, the options with their measur
 - [response-compression](response-compression.md): gzip only on congested links.
 - [proxy](proxy.md): The delta stream and the proxy.
 - [proxy-cost](proxy-cost.md): The cost of an event in a proxy, and history that it lacks.
+- [busy-proxies](busy-proxies.md): A proxy at 100 MB/s of events.
+- [flow-control](flow-control.md): The window of grpc-go, and why its pings are not delayed.
 - [grpc-server](grpc-server.md): Replacing grpc-go's server.
 - [cold-starts](cold-starts.md): RangeStream and a proxy's warm-up.
 - [consistent-lists](consistent-lists.md): Progress notifications for consistent lists.

@@ -220,3 +220,7 @@ created. The check now exempts exactly the added members that have never opened 
 `TestRangeReadNeverShowsPartOfOneApplyStep` imitated a restore with a batch of puts, between which a proxy may now read. It makes the same checks on a real restore.
 
 The short case of `TestScenarioOnlyLongSnapshotTransferIsRepeatedOnce` stalls for 0.5 s instead of 2, because a transfer is now [repeated from 1 s](catch-up-at-peak.md#the-snapshot) instead of 3.
+
+`TestProxyDeploymentExamplesBecomeReadyWithDocumentedMetrics` failed once, when its member happened to get port 23810. The test replaced that address, which is the example's metrics port, in the proxy's endpoints too. It now sets the endpoints last.
+
+Kubernetes' `RunTestOptionalWatchBookmarksWithCorrectResourceVersion` failed once, at a load average near 100 on a shared disk: 96 of its 100 creates fitted its own 3 s. It is unchanged.

@@ -17,7 +17,7 @@ when the round trip later rises, the rate falls, and the window never grows agai
 |---|---|
 | Acknowledge after four windows have been sent | Rejected on paper. A burst of that size sets the same record |
 | Tell operators to configure a window | kube-apiserver has no such setting |
-| **Acknowledge with the first write after 50 ms** | Chosen. Whatever rate sets the record, the window then holds at least 75 ms of it |
+| **Acknowledge with the first write after 50 ms** | Built as `b0241075`, and [removed](#across-machines). Whatever rate sets the record, the window then holds at least 75 ms of it |
 
 grpc-go's client against our server in virtual time, on a link without a limit on its rate. The stream sends 170 MB/s for 2 s,
 and the round trip changes after 1 s. The runs are deterministic.
@@ -49,6 +49,21 @@ We took 50 ms because the Pod stream then reaches grpc-go's largest window, 16 M
 |---|---|---|
 | At once | 66, 96, 96 | 80, 295, 262 |
 | After 50 ms | 72, 56, 94 | 88, 63, 127 |
+
+## Across machines
+
+On separate machines, where links and not processors are short, the delay lost. Three groups of five members and six 4-core clients each ran four builds twice, in rotating order, through clientv3 with steps of 7 s.
+Delivery p99 in ms, as the median and the range of six verified runs:
+
+| Build | 3,000/s | 12,000/s | 18,000/s |
+|---|--:|--:|--:|
+| `cab6a331` | 32 (17–56) | 79 (57–221) | 910 (184–3,277) |
+| With the delay | 35 (24–80) | 274 (143–393) | 836 (197–1,409) |
+| With the delay, and without [dissemination](dissemination.md) | 38 (26–90) | 154 (80–213) | 1,131 (188–3,080) |
+| **Without the delay** | 34 (18–41) | 121 (48–221) | 293 (90–1,032) |
+
+The ranges overlap, but the build without the delay had the lower figure in five of the six pairs at each of the two higher rates. Our guess, not measured, is that a window of 16 MiB lets a burst overflow the queues of a shared link.
+The main job runs across machines, so pings are acknowledged at once again. The one-host figures with clientv3 in [large-write-cost](large-write-cost.md) include the delay.
 
 ## A small call behind a large response
 

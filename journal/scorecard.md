@@ -7,6 +7,28 @@ Each target with its runs. A target counts as met only if every run meets it. Al
 
 The steps are short, and fixes landed between the runs, so no build has every figure.
 
+## The targets at the limit, at `60a17f54`
+
+| # | Result | Runs |
+|---|---|---|
+| T25 | **Missed** | On tmpfs at `0a9b648b`: 13, 22, 16; through clientv3 86, 100, 60. The shared disk [holds the load for 6 s](large-write-cost.md) |
+| T26 | The rate is met; the p99 and refusals are **missed** | [Two runs](large-cluster-at-the-limit.md#the-final-runs-at-60a17f54): 152 to 22,544 by minute, against a limit of 49 and 65; 0.1% refused. A third has no result |
+| T39 | **Missed** | At the leader's kill, Lease writes took 360 and 295 ms, and none was refused. Long pauses and empty members caused refusals |
+| T40 | The p99 is met in one run; the restart is **missed** on a capped disk | 28 cold and 31 warm; 10.8 s at 125 MiB/s, and 6.0 s uncapped at `1c1b0175`. Four more attempts missed their start, because the generator's cold read of all objects outlasted it |
+| T41 | Met at 10 ms with revbench's client; **missed** with clientv3 and at 2 ms | 21.5, 20.0, 19.5 against 21.8; 8.2, 7.9, 7.7 against 5.8. `79402829`: 26.1 to 26.6, and 9.2. [clientv3](slow-syncs.md): 30 |
+
+The storm in three alternating runs, against `79402829`:
+
+| | `79402829` | `60a17f54` |
+|---|---|---|
+| 8,000/s | 9.2, 5.0, 4.5 | 4.5, 4.7, 4.6 |
+| 40,000/s | 22.5, 11.0, 11.3 | 12.0, 11.0, 62.5 |
+| 64,000/s | 32, 29, 28 | 39, 24, 111 |
+| Encrypted, 200,000 objects, 8,000/s | 4.6, 5.2, 4.6 | 5.4, 5.0, 12.0 |
+| clientv3, 200,000 objects, 16,000/s | 27, 26, 25 | 29, 26, 26 |
+
+The worst run of each build had about three times the wait for the host's processors of that build's best, but so had the first run of `60a17f54`. That does not rule out a regression of the tail.
+
 ## Every target at the release
 
 "Final" is `8e08a712`, or `462516e8` for T5 and T8 to T12; the two differ in the dictionary cache and the rewind planner. Other figures are the latest ones in the sections below.
