@@ -62,7 +62,7 @@ Delivery p99 in ms, as the median and the range of six verified runs:
 | With the delay, and without [dissemination](dissemination.md) | 38 (26–90) | 154 (80–213) | 1,131 (188–3,080) |
 | **Without the delay** | 34 (18–41) | 121 (48–221) | 293 (90–1,032) |
 
-The ranges overlap, but the build without the delay had the lower figure in five of the six pairs at each of the two higher rates. Our guess, not measured, is that a window of 16 MiB lets a burst overflow the queues of a shared link.
+The ranges overlap, but the build without the delay had the lower figure in eleven of the twelve pairs at the two higher rates. Our guess, not measured, is that a window of 16 MiB lets a burst overflow the queues of a shared link.
 The main job runs across machines, so pings are acknowledged at once again. The one-host figures with clientv3 in [large-write-cost](large-write-cost.md) include the delay.
 
 ## A small call behind a large response

@@ -116,7 +116,7 @@ The limit is the sum of a client's echo, a follower's, the second fastest of fou
 Writes stalled for 166 and 149 ms at the leader's kill. In run 2, the empty member returned while another had 57% of steal time: three links then carried the load of five and the snapshot, and a third of the writes was refused until it had
 returned. The unknown outcomes are writes that a proxy had already sent to the failed member.
 
-Without proxies, through clientv3, etcd 3.7.4 had a delivery p99 of 28 to 45 ms at 3,000 writes/s and 188 to 786 at 6,000, on the same three groups. At 12,000 it failed 51 to 60% of the writes. [Ours](flow-control.md#across-machines) failed none at 18,000.
+Without proxies, through clientv3, etcd 3.7.4 had a delivery p99 of 28 to 45 ms at 3,000 writes/s and 188 to 786 at 6,000, on the same three groups. At 12,000 it failed 61,000 to 71,000 calls in 10 s. [Ours](flow-control.md#across-machines) failed none at 18,000.
 
 ## What stands in the way
 
