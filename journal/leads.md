@@ -20,9 +20,10 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | Storage | An update of a cold key costs [one read on every member](cold-reads.md#what-stands-in-the-way). A cold store of plain values, whose delta chains take several, is unmeasured |
 | | An erasure stops ordinary expiry while it runs, so a large store grows during the hourly one |
 | | `addReplayedRecords` peaked at 271 MiB with keys of 2.6 KB, outside the budget. `keyOrders` takes 4 bytes for each record |
-| | `TestScenarioSheddingMemberHoldsWritesWhileItFallsBehind` fails for about 5% of other seeds. The workload may pause within its 150 ms, and a cut-off member ticks only every 50 ms |
+| Simulation | `TestScenarioSheddingMemberHoldsWritesWhileItFallsBehind` fails for about 5% of other seeds. The workload may pause within its 150 ms, and a cut-off member ticks only every 50 ms |
 | Speed | In [one of three long runs](large-cluster-at-the-limit.md#the-final-runs-at-60a17f54), a proxy dropped its largest copy and then stayed behind until the window overtook it |
 | | `Status` of a member that is over 3 s behind can be below a write that it has forwarded and acknowledged. It was not compared with cab6a331 |
+| | The storm at 64,000/s had [refusals in two of eight runs](scorecard.md#the-targets-at-the-limit-at-60a17f54), against one of eight, on a starved host, at `79402829` |
 | | Side files were not tested with torn sectors on real processes, nor their back-off on a capped disk |
 | Recovery | Two empty members can choose each other as a snapshot's source, which costs 3 s |
 | | A second attestation with the clock set back, and a restored storage that has not founded its cluster beside `IsForeignState`, were not tested |

@@ -27,7 +27,16 @@ The storm in three alternating runs, against `79402829`:
 | Encrypted, 200,000 objects, 8,000/s | 4.6, 5.2, 4.6 | 5.4, 5.0, 12.0 |
 | clientv3, 200,000 objects, 16,000/s | 27, 26, 25 | 29, 26, 26 |
 
-The worst run of each build had about three times the wait for the host's processors of that build's best, but so had the first run of `60a17f54`. That does not rule out a regression of the tail.
+Five more pairs ran at `cfc34721`, on a busier host. A ‡ marks refusals.
+
+| | `79402829` | `cfc34721` |
+|---|---|---|
+| 8,000/s | 17, 5.2, 5.5, 4.6, 5.2 | 6.7, 6.1, 4.7, 5.2, 10.5 |
+| 40,000/s | 336‡, 14, 18, 12, 27 | 13, 14, 12, 36, 12 |
+| 64,000/s | 234‡, 66, 70, 26, 53 | 41, 193‡, 61, 104‡, 32 |
+| Wait for the host's processors, s | 569, 10, 47, 2, 12 | 11, 34, 13, 9, 18 |
+
+The medians and the processor time per write agree. The new build had refusals at 64,000/s in two runs in which the host was no worse than in some of the old build's without any, so a regression of the tail near capacity is not ruled out.
 
 ## Every target at the release
 
